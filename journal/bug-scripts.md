@@ -151,3 +151,15 @@ for WRONG84, the isolation detector for HANG5), or if it is a race of a mount's 
 | OTHER20 | `history/running_program_is_writable_beside_opens` | `ConflictThatIsReportedBeforeTheCommitFailsTheExecutionCheck` |
 | OTHER24 | `operator/rebalance_ignores_data_of_drained_list` | `IgnoresAListOfServersOnlyWhileItIsDrained` |
 | OTHER44 | `operator/rebalance_reports_success_during_restart` | `test_rebalance_waits_for_a_restarting_server` |
+
+Three more scripts (LOSS39, LOSS40, OTHER31) ran the programs of release 0.2.0 beside the current ones, which the wire version now excludes.
+
+## One harness
+
+The 18 cluster classes became `tests/harness`. They differed in three real ways: who starts the daemons (`cluster up` or the test),
+who writes the cluster file, and whether nodes have networks of their own. Those are the three classes below `Cluster`. The rest was accident:
+four results of `run_command`, three meanings of `wait_until`, and three ways to name a daemon. A throwaway program renamed the calls, so that
+no script's steps were retyped. Differences that could change a trigger were kept as arguments: disk sizes, child daemons, and whether a new mount
+has listed its root (`is_warm`). Two were not: a pause now waits until a thread has stopped, and all daemons get their cluster file from `FAIRFS_CONFIG`.
+
+`tools/peers` keeps its classes, because they give Ceph, Gluster and fairfs one interface, and are not tests.

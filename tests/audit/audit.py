@@ -19,13 +19,16 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("FAIRFS_BINARY", REPOSITORY / "build/bin/fairfs")).resolve()
 os.environ.setdefault("FAIRFS_LIBRARY", str(BINARY.parents[1] / "lib/libfairfs.so"))
-sys.path.insert(0, str(REPOSITORY / "python"))
+sys.path[:0] = [str(REPOSITORY / "python"), str(REPOSITORY / "tests")]
 
 import audit_workloads  # noqa: E402
 from audit_checker import find_violations  # noqa: E402
 from audit_faults import COMPOUND_FAULTS, FAULTS, NETWORK_FAULTS, SINGLE_FAULTS  # noqa: E402
-from audit_faults import SERVER_COUNT, Cluster, FaultInjector, enter_network_namespace  # noqa: E402
+from audit_faults import SERVER_COUNT, FaultInjector, start_mount, wait_for_recovery  # noqa: E402
 from audit_interfaces import INTERFACE_NAMES  # noqa: E402
+from harness.disks import drop_unflushed_writes  # noqa: E402
+from harness.local_cluster import LocalCluster  # noqa: E402
+from harness.namespaces import enter_network_namespace  # noqa: E402
 from stream_model import MIB, StreamModel  # noqa: E402
 
 STOP_TIMEOUT_S = 120
@@ -50,7 +53,7 @@ def inject_faults(directory, arguments):
     recorder = audit_workloads.Recorder(
         directory, "fault", "library", len(audit_workloads.CLIENTS) + 2, arguments.seed
     )
-    injector = FaultInjector(Cluster(BINARY, directory), recorder)
+    injector = FaultInjector(LocalCluster(directory), recorder)
     deadline, names = time.monotonic() + arguments.duration, []
     while time.monotonic() < deadline:
         names = names or recorder.random.sample(arguments.faults, len(arguments.faults))
@@ -93,31 +96,30 @@ def record_calls(cluster, arguments, cleanup):
     )
     (cluster.directory / "stop").touch()
     yield from wait_for_processes(clients, STOP_TIMEOUT_S)
-    cluster.kill_daemon("storage", "all")
+    cluster.control("kill", "--server", "all")
     for server in range(SERVER_COUNT):
-        cluster.drop_unflushed_writes(server)
-    cluster.start_daemons()
+        drop_unflushed_writes(cluster, server)
+    cluster.control("up")
     yield from wait_for_processes([start_process("final", audit_workloads.read_final_state)], STOP_TIMEOUT_S)
-    cluster.wait_until_healthy()
-    print("fsck:", cluster.run_command("fsck").strip())
+    wait_for_recovery(cluster)
+    print("fsck:", cluster.run("fsck").stdout.strip())
 
 
 def run_cluster(directory, arguments):
-    cluster, failures = Cluster(BINARY, directory), []
+    cluster, failures = LocalCluster(directory), []
     (directory / "record").mkdir()
     has_network_faults = not NETWORK_FAULTS.keys().isdisjoint(arguments.faults)
     if has_network_faults:
         enter_network_namespace()
-    cluster.start_daemons("--servers", SERVER_COUNT, "--disk-model", "--disk-size", arguments.disk_size)
+    cluster.control("up", "--servers", SERVER_COUNT, "--disk-model", "--disk-size", arguments.disk_size)
     with contextlib.ExitStack() as cleanup:
-        cleanup.callback(cluster.run_command, "cluster", "down", "--dir", directory)
+        cleanup.callback(cluster.control, "down")
         for name in INTERFACE_NAMES[1:]:
-            (directory / name).mkdir()
-            cluster.start_mount(name, has_own_gid=has_network_faults)
-            cleanup.callback(cluster.run_command, "umount", "--force", directory / name)
+            start_mount(cluster, name, has_own_gid=has_network_faults)
+            cleanup.callback(cluster.run, "umount", "--force", directory / name)
         try:
             failures.extend(record_calls(cluster, arguments, cleanup))
-        except RuntimeError as error:
+        except (AssertionError, RuntimeError) as error:
             failures.append(str(error))
     return failures
 

@@ -1,35 +1,32 @@
 """Faults on a local cluster. Each stays within the assumptions of docs/guarantees.md."""
 import contextlib
-import ctypes
-import json
 import mmap
 import os
 import re
 import shutil
 import signal
-import struct
 import subprocess
 import time
-import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 from audit_interfaces import INTERFACE_NAMES, open_interface
 from read_paths import find_mount_process
+from harness.disks import (
+    _SUPERBLOCKS_SIZE,
+    copy_directory,
+    damage_last_write,
+    drop_unflushed_writes,
+    list_written_ranges,
+    restore_image,
+    save_image,
+    set_slow_factor,
+)
+from harness.local_cluster import _OPTIONS_BY_KIND
 
 SERVER_COUNT = 5
-_OPTIONS_BY_KIND = {"storage": "--server", "metadata": "--metadata", "etcd": "--etcd"}
-_SUPERBLOCKS_SIZE = 8192
 _PROBE_PATTERN = re.compile(rb"audit-probe-(\d{12})")
-_CLONE_NEWNET = 0x40000000
 # Each mount runs with a gid of its own, by which the firewall recognizes its packets.
 _GIDS_BY_MOUNT = {name: 61000 + index for index, name in enumerate(INTERFACE_NAMES[1:])}
-
-
-def enter_network_namespace():
-    """Confine this process, its children and their firewall rules to a new loopback interface."""
-    if ctypes.CDLL(None, use_errno=True).unshare(_CLONE_NEWNET) != 0:
-        raise OSError(ctypes.get_errno(), "unshare(CLONE_NEWNET) failed")
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
 @contextlib.contextmanager
@@ -42,139 +39,37 @@ def drop_packets(match):
         subprocess.run(["nft", "delete table inet audit"], check=True)
 
 
-class Cluster:
-    def __init__(self, binary, directory):
-        self.binary, self.directory = binary, directory
+def start_mount(cluster, name, has_own_gid):
+    cluster.mount(name, group=_GIDS_BY_MOUNT[name] if has_own_gid else None)
 
-    def run_command(self, *arguments, check=True, gid=None):
-        environment = os.environ | {"FAIRFS_CONFIG": f"{self.directory}/cluster.toml"}
-        result = subprocess.run(
-            [self.binary, *map(str, arguments)],
-            capture_output=True,
-            text=True,
-            timeout=300,
-            env=environment,
-            group=gid,
-        )
-        if check and result.returncode != 0:
-            raise RuntimeError(f"{arguments} failed: {result.stdout[-2000:]}{result.stderr[-2000:]}")
-        return result.stdout
 
-    def start_mount(self, name, has_own_gid):
-        self.run_command("mount", self.directory / name, gid=_GIDS_BY_MOUNT[name] if has_own_gid else None)
+def get_port(cluster, kind, index):
+    entry = cluster.load_config()[kind][index]
+    return entry["port"] if kind == "storage" else entry["address"].rpartition(":")[2]
 
-    def get_port(self, kind, index):
-        config = tomllib.loads((self.directory / "cluster.toml").read_text())
-        entry = config[kind][index]
-        return entry["port"] if kind == "storage" else entry["address"].rpartition(":")[2]
 
-    def start_daemons(self, *options):
-        self.run_command("cluster", "up", "--dir", self.directory, *options)
+def accept_disk_loss(cluster):
+    """Repeat the command until every group is served. It is refused while disks are starting."""
+    deadline = time.monotonic() + 60
+    while cluster.get_status().get("groups", {}).get("unavailable") != 0:
+        assert time.monotonic() < deadline, f"accept-loss has no effect after 60 s: {cluster.get_status()}"
+        time.sleep(2)  # Longer than the failure timeout, so that each running disk is up.
+        cluster.run("disk", "accept-loss", check=False)
 
-    def kill_daemon(self, kind, index):
-        self.run_command("cluster", "kill", "--dir", self.directory, _OPTIONS_BY_KIND[kind], index)
 
-    def start_daemon(self, kind, index, *options):
-        arguments = ["--dir", self.directory, _OPTIONS_BY_KIND[kind], index, *options]
-        self.run_command("cluster", "restart", *arguments)
+def wait_for_recovery(cluster):
+    time.sleep(0.6)  # For the status to include the last fault.
+    return cluster.wait_until_healthy(120)
 
-    @contextlib.contextmanager
-    def run_in_background(self, *arguments):
-        command = [self.binary, "--config", self.directory / "cluster.toml", *map(str, arguments)]
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
-            try:
-                yield
-            finally:
-                process.kill()
 
-    def get_status(self):
-        return json.loads(self.run_command("status", "--json", check=False))
-
-    def accept_disk_loss(self):
-        """Repeat the command until every group is served. It is refused while disks are starting."""
-        deadline = time.monotonic() + 60
-        while self.get_status().get("groups", {}).get("unavailable") != 0:
-            if time.monotonic() > deadline:
-                raise RuntimeError(f"accept-loss has no effect after 60 s: {self.get_status()}")
-            time.sleep(2)  # Longer than the failure timeout, so that each running disk is up.
-            self.run_command("disk", "accept-loss", check=False)
-
-    def wait_until_healthy(self):
-        time.sleep(0.6)  # For the status to include the last fault.
-        return json.loads(self.run_command("status", "--json", "--wait", 120))
-
-    @contextlib.contextmanager
-    def pause_daemon(self, kind, index):
-        pid = int((self.directory / "run" / f"{kind}-{index}.pid").read_text().split()[0])
-        os.kill(pid, signal.SIGSTOP)
-        try:
-            yield
-        finally:
-            os.kill(pid, signal.SIGCONT)
-
-    def get_disk_path(self, server):
-        return self.directory / f"storage-{server}" / "disk-0"
-
-    def drop_unflushed_writes(self, server):
-        """Zero the unflushed ranges in the disk model's ControlBlock (src/disk/controlled_device.cc)."""
-        path = self.get_disk_path(server)
-        with open(f"{path}.control", "r+b") as control_file, path.open("r+b") as disk:
-            control = control_file.read()
-            first_unflushed, write_count = struct.unpack_from("QQ", control, 48)
-            for number in range(first_unflushed, write_count):
-                offset, length = struct.unpack_from("QQ", control, 64 + 16 * (number % 4096))
-                os.pwrite(disk.fileno(), bytes(length), offset)
-            os.pwrite(control_file.fileno(), struct.pack("Q", write_count), 48)
-        return write_count - first_unflushed
-
-    def damage_last_write(self, server, random):
-        """Invert one byte of the last write that the disk model recorded behind the superblocks."""
-        path = self.get_disk_path(server)
-        control = path.with_suffix(".control").read_bytes()
-        (write_count,) = struct.unpack_from("Q", control, 56)
-        for number in reversed(range(write_count)):
-            offset, length = struct.unpack_from("QQ", control, 64 + 16 * (number % 4096))
-            if offset >= _SUPERBLOCKS_SIZE:
-                offset += random.randrange(random.choice([32, length]))  # A frame header has 32 bytes.
-                with path.open("r+b") as disk:
-                    os.pwrite(disk.fileno(), bytes([os.pread(disk.fileno(), 1, offset)[0] ^ 0xFF]), offset)
-                return
-
-    def set_slow_factor(self, server, factor):
-        with self.get_disk_path(server).with_suffix(".control").open("r+b") as control_file:
-            control_file.write(struct.pack("d", factor))
-
-    def save_image(self, kind, index, name):
-        with self.pause_daemon(kind, index):
-            time.sleep(0.1)
-            self.copy_directory(kind, index, name)
-
-    def copy_directory(self, kind, index, name):
-        subprocess.run(
-            ["cp", "--archive", self.directory / f"{kind}-{index}", self.directory / name], check=True
-        )
-
-    def restore_image(self, kind, index, name):
-        shutil.rmtree(path := self.directory / f"{kind}-{index}")
-        (self.directory / name).rename(path)
-
-    def list_written_ranges(self, server):
-        ranges, end = [], 0
-        with self.get_disk_path(server).open("rb") as disk, contextlib.suppress(OSError):  # ENXIO at the end.
-            while True:
-                begin = os.lseek(disk.fileno(), end, os.SEEK_DATA)
-                end = os.lseek(disk.fileno(), begin, os.SEEK_HOLE)
-                ranges.append((begin, end))
-        return ranges
-
-    def find_probes(self, server):
-        with self.get_disk_path(server).open("rb") as disk:
-            with mmap.mmap(disk.fileno(), 0, prot=mmap.PROT_READ) as data:
-                return {
-                    int(probe)
-                    for begin, end in self.list_written_ranges(server)
-                    for probe in _PROBE_PATTERN.findall(data, begin, end)
-                }
+def find_probes(cluster, server):
+    with cluster.get_disk_path(server).open("rb") as disk:
+        with mmap.mmap(disk.fileno(), 0, prot=mmap.PROT_READ) as data:
+            return {
+                int(probe)
+                for begin, end in list_written_ranges(cluster, server)
+                for probe in _PROBE_PATTERN.findall(data, begin, end)
+            }
 
 
 class FaultInjector:
@@ -183,26 +78,26 @@ class FaultInjector:
         self._leader_index = 0
 
     def inject_fault(self, name):
-        status = self._cluster.wait_until_healthy()
+        status = wait_for_recovery(self._cluster)
         self._leader_index = [server["is_leader"] for server in status["metadata_servers"]].index(True)
         action, kind = FAULTS[name]
         index = self._random.randrange(SERVER_COUNT if kind == "storage" else 3)
         index = self._leader_index if kind == "metadata" else index
         with self._recorder.record_call(name, index=index) as call:
             action(self, kind, index, call)
-            self._cluster.start_daemons()
+            self._cluster.control("up")
 
     def _wait_for_outage(self):
         time.sleep(self._random.choice([0.1, 1, 1.5, 3]))  # Around the failure timeout of 1.4 s.
 
     def kill_daemon(self, kind, index, call):
-        self._cluster.kill_daemon(kind, index)
+        self._cluster.kill(f"{kind}-{index}")
         if kind == "storage":
-            call["dropped_write_count"] = self._cluster.drop_unflushed_writes(index)
+            call["dropped_write_count"] = drop_unflushed_writes(self._cluster, index)
         self._wait_for_outage()
 
     def pause_daemon(self, kind, index, call):
-        with self._cluster.pause_daemon(kind, index):
+        with self._cluster.pause(f"{kind}-{index}"):
             self._wait_for_outage()
             time.sleep(1)
 
@@ -225,29 +120,29 @@ class FaultInjector:
 
     def block_port(self, kind, index, call):
         """The daemon keeps its outgoing connections."""
-        with drop_packets(f"tcp dport {self._cluster.get_port(kind, index)}"):
+        with drop_packets(f"tcp dport {get_port(self._cluster, kind, index)}"):
             self._wait_for_outage()
             time.sleep(1)
 
     def kill_with_leader(self, kind, index, call):
-        with self._cluster.pause_daemon("metadata", self._leader_index):
+        with self._cluster.pause(f"metadata-{self._leader_index}"):
             self.kill_daemon(kind, index, call)
 
     def wipe_directory(self, kind, index, call):
-        self._cluster.kill_daemon(kind, index)
+        self._cluster.kill(f"{kind}-{index}")
         shutil.rmtree(path := self._cluster.directory / f"{kind}-{index}")
         path.mkdir()
         self._wait_for_outage()
 
     def restore_old_directory(self, kind, index, call):
-        self._cluster.save_image(kind, index, "image")
-        self._cluster.wait_until_healthy()
-        self._cluster.kill_daemon(kind, index)
-        self._cluster.restore_image(kind, index, "image")
+        save_image(self._cluster, f"{kind}-{index}", "image")
+        wait_for_recovery(self._cluster)
+        self._cluster.kill(f"{kind}-{index}")
+        restore_image(self._cluster, f"{kind}-{index}", "image")
 
     def corrupt_blocks(self, kind, index, call):
         """Damage a running server's disk behind its superblocks, then restart it and repair."""
-        ranges = self._cluster.list_written_ranges(index)
+        ranges = list_written_ranges(self._cluster, index)
         with self._cluster.get_disk_path(index).open("r+b", buffering=0) as disk:
             for begin, end in self._random.choices(ranges, [end - begin for begin, end in ranges], k=40):
                 os.pwrite(
@@ -256,14 +151,16 @@ class FaultInjector:
                     max(_SUPERBLOCKS_SIZE, self._random.randrange(begin, end - 64)),
                 )
         time.sleep(1)
-        self._cluster.kill_daemon(kind, index)
-        self._cluster.start_daemons()
-        self._cluster.wait_until_healthy()
-        call["fsck"] = self._cluster.run_command("fsck")
+        self._cluster.kill(f"{kind}-{index}")
+        self._cluster.control("up")
+        wait_for_recovery(self._cluster)
+        call["fsck"] = self._cluster.run("fsck").stdout
 
     def cut_all_power(self, kind, index, call):
-        self._cluster.kill_daemon("storage", "all")
-        call["dropped_write_count"] = sum(map(self._cluster.drop_unflushed_writes, range(SERVER_COUNT)))
+        self._cluster.control("kill", "--server", "all")
+        call["dropped_write_count"] = sum(
+            drop_unflushed_writes(self._cluster, server) for server in range(SERVER_COUNT)
+        )
 
     def count_copies(self, kind, index, call):
         """Kill a server, write, cut all power at the last acknowledgement, and search the disk files."""
@@ -278,15 +175,15 @@ class FaultInjector:
             files[number % len(files)].write_at(number << 18, b"audit-probe-%012d" % probes[number] * 4)
 
         files[0].write_at(len(probes) << 18, b"x")  # The layout includes the server that is killed next.
-        self._cluster.kill_daemon(kind, index)
+        self._cluster.kill(f"{kind}-{index}")
         with ThreadPoolExecutor(len(probes)) as executor:
             list(executor.map(write_probe, range(len(probes))))
         self.cut_all_power(kind, index, call)
-        found = [self._cluster.find_probes(server) for server in range(SERVER_COUNT)]
+        found = [find_probes(self._cluster, server) for server in range(SERVER_COUNT)]
         call["servers_by_probe"] = {
             probe: [server for server in range(SERVER_COUNT) if probe in found[server]] for probe in probes
         }
-        self._cluster.start_daemons()
+        self._cluster.control("up")
         for file in files:
             file.close()
 
@@ -303,26 +200,28 @@ class FaultInjector:
                     self._wait_for_outage()
                 # The last start does not wait, so the following kill can interrupt the merges.
                 options = ["--no-wait"] if position == len(daemons) - 1 else []
-                starts.append(executor.submit(self._cluster.start_daemon, *daemon, *options))
+                starts.append(
+                    executor.submit(self._cluster.control_daemon, "restart", "%s-%s" % daemon, *options)
+                )
             for start in starts:
                 start.result()
         time.sleep(self._random.random())
         server = self._random.choice([index for kind, index in daemons if kind == "storage"])
-        self._cluster.kill_daemon("storage", server)
-        self._cluster.drop_unflushed_writes(server)
-        self._cluster.start_daemon("storage", server)
+        self._cluster.kill(f"storage-{server}")
+        drop_unflushed_writes(self._cluster, server)
+        self._cluster.control_daemon("restart", f"storage-{server}")
 
     def _damage_during_outage(self, index, call, prepare):
         """Run `prepare`, cut all power, and give one disk its earlier image or a damaged tail."""
         call["damage"] = self._random.choice(["old image", "tail"])
         if call["damage"] == "old image":
-            self._cluster.save_image("storage", index, "image")
+            save_image(self._cluster, f"storage-{index}", "image")
         prepare()
         self.cut_all_power("storage", index, call)
         if call["damage"] == "old image":
-            self._cluster.restore_image("storage", index, "image")
+            restore_image(self._cluster, f"storage-{index}", "image")
         else:
-            self._cluster.damage_last_write(index, self._random)
+            damage_last_write(self._cluster, index, self._random)
         self._start_staggered(call)
 
     def _choose_other_server(self, index):
@@ -334,7 +233,7 @@ class FaultInjector:
     def damage_during_repair(self, kind, index, call):
         def start_repair():
             call["failed_server"] = self._choose_other_server(index)
-            self._cluster.kill_daemon(kind, call["failed_server"])
+            self._cluster.kill(f"{kind}-{call['failed_server']}")
             time.sleep(self._random.uniform(1.4, 2.2))
 
         self._damage_during_outage(index, call, start_repair)
@@ -342,44 +241,45 @@ class FaultInjector:
     def damage_during_moves(self, kind, index, call):
         """A slow disk makes the leader move unwritten stripe units."""
         slow_server = self._random.choice([index, self._choose_other_server(index)])
-        self._cluster.set_slow_factor(slow_server, 10)
+        set_slow_factor(self._cluster, slow_server, 10)
         time.sleep(2)
 
         def wait_for_moves():
             self._wait_for_outage()
-            self._cluster.set_slow_factor(slow_server, 1)
+            set_slow_factor(self._cluster, slow_server, 1)
 
         self._damage_during_outage(index, call, wait_for_moves)
-        self._cluster.set_slow_factor(slow_server, 1)  # An image includes the factor.
+        set_slow_factor(self._cluster, slow_server, 1)  # An image includes the factor.
 
     def damage_during_drain(self, kind, index, call):
         server = self._random.choice([index, self._choose_other_server(index)])
 
         def drain_briefly():
-            with self._cluster.run_in_background("disk", "drain", "--server", server):
-                time.sleep(self._random.uniform(0.1, 0.3))
-            self._cluster.run_command("disk", "keep", "--server", server)
+            self._cluster.start_command("drain", "disk", "drain", "--server", server)
+            time.sleep(self._random.uniform(0.1, 0.3))
+            self._cluster.kill("drain")
+            self._cluster.run("disk", "keep", "--server", server)
 
         self._damage_during_outage(index, call, drain_briefly)
 
     def restore_forked_directory(self, kind, index, call):
         """Run a daemon on an old image, then give it its original directory during a power loss."""
-        self._cluster.save_image(kind, index, "image")
+        save_image(self._cluster, f"{kind}-{index}", "image")
         self._wait_for_outage()
-        self._cluster.kill_daemon(kind, index)
-        self._cluster.copy_directory(kind, index, "fork")
-        self._cluster.restore_image(kind, index, "image")
-        self._cluster.start_daemons()
-        self._cluster.wait_until_healthy()
+        self._cluster.kill(f"{kind}-{index}")
+        copy_directory(self._cluster, f"{kind}-{index}", "fork")
+        restore_image(self._cluster, f"{kind}-{index}", "image")
+        self._cluster.control("up")
+        wait_for_recovery(self._cluster)
         self.cut_all_power(kind, index, call)
-        self._cluster.restore_image(kind, index, "fork")
+        restore_image(self._cluster, f"{kind}-{index}", "fork")
         self._start_staggered(call)
 
     def restore_during_outage(self, kind, index, call):
-        self._cluster.save_image(kind, index, "image")
+        save_image(self._cluster, f"{kind}-{index}", "image")
         self._wait_for_outage()
         self.cut_all_power(kind, index, call)
-        self._cluster.restore_image(kind, index, "image")
+        restore_image(self._cluster, f"{kind}-{index}", "image")
         self._start_staggered(call)
 
     def wipe_during_outage(self, kind, index, call):
@@ -391,7 +291,7 @@ class FaultInjector:
         """One server misses the restart after a power loss, is given up, and returns with its old data."""
         self.cut_all_power(kind, index, call)
         self._start_staggered(call, dead_server=index)
-        self._cluster.accept_disk_loss()
+        accept_disk_loss(self._cluster)
         time.sleep(self._random.random())
         self.cut_all_power(kind, index, call)
         self._start_staggered(call)
@@ -400,15 +300,15 @@ class FaultInjector:
         """Restart daemons one after another, without waiting for repairs."""
         for _ in range(6):
             index = self._random.randrange(SERVER_COUNT if kind == "storage" else 3)
-            self._cluster.kill_daemon(kind, index)
+            self._cluster.kill(f"{kind}-{index}")
             if kind == "storage":
-                self._cluster.drop_unflushed_writes(index)
+                drop_unflushed_writes(self._cluster, index)
             time.sleep(self._random.choice([0, 0, 1.5]))
-            self._cluster.start_daemon(kind, index)
+            self._cluster.control_daemon("restart", f"{kind}-{index}")
             time.sleep(self._random.uniform(0, 0.5))
 
     def kill_all_of_kind(self, kind, index, call):
-        self._cluster.kill_daemon(kind, "all")
+        self._cluster.control_daemon("kill", f"{kind}-all")
         time.sleep(2)  # Longer than any lease.
         begin = time.monotonic()
         time.sleep(3)

@@ -11,10 +11,13 @@ from pathlib import Path
 
 import pytest
 
-from audit import BINARY, REPOSITORY
-from audit_faults import Cluster
+from audit import REPOSITORY
+from audit_faults import wait_for_recovery
 from read_paths import READ_PATHS, find_mount_process
-from test_scenarios import MIB, wait_until
+from test_scenarios import MIB
+from harness.disks import set_slow_factor
+from harness.local_cluster import LocalCluster
+from harness.waiting import wait_until
 
 SERVER_COUNT = 4
 INITIAL_SIZE = 4 * MIB
@@ -39,25 +42,23 @@ input()
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    cluster = Cluster(BINARY, tmp_path_factory.mktemp("interrupted") / "cluster")
-    cluster.start_daemons("--servers", SERVER_COUNT, "--disk-size", "256MiB", "--disk-model")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    cluster = LocalCluster(tmp_path_factory.mktemp("interrupted") / "cluster")
+    cluster.control("up", "--servers", SERVER_COUNT, "--disk-size", "256MiB", "--disk-model")
     yield cluster
-    cluster.run_command("cluster", "down", "--dir", cluster.directory)
-    for server in range(SERVER_COUNT):
-        cluster.get_disk_path(server).unlink()
+    cluster.destroy()
 
 
 @pytest.fixture
-def roots(cluster: Cluster, tmp_path: Path) -> Iterator[list[Path]]:
+def roots(cluster: LocalCluster, tmp_path: Path) -> Iterator[list[Path]]:
     """The writer's mount and a reader's."""
-    cluster.wait_until_healthy()
+    wait_for_recovery(cluster)
     roots = [tmp_path / "writer", tmp_path / "reader"]
     with contextlib.ExitStack() as cleanup:
         for root in roots:
             root.mkdir()
-            cluster.run_command("mount", root)
-            cleanup.callback(cluster.run_command, "umount", "--force", root, check=False)
+            cluster.run("mount", root)
+            cleanup.callback(cluster.run, "umount", "--force", root, check=False)
         yield roots
 
 
@@ -100,19 +101,19 @@ def read_sequentially(descriptor: int) -> bytes:
 
 
 @contextlib.contextmanager
-def slow_down_disks(cluster: Cluster, factor: float) -> Iterator[None]:
+def slow_down_disks(cluster: LocalCluster, factor: float) -> Iterator[None]:
     for server in range(SERVER_COUNT):
-        cluster.set_slow_factor(server, factor)
+        set_slow_factor(cluster, server, factor)
     try:
         yield
     finally:
         for server in range(SERVER_COUNT):
-            cluster.set_slow_factor(server, 1)
+            set_slow_factor(cluster, server, 1)
 
 
 @pytest.mark.parametrize("victim", ["application", "mount", "library"])
 def test_mounts_agree_after_a_writer_is_killed(
-    cluster: Cluster, roots: list[Path], name: str, victim: str
+    cluster: LocalCluster, roots: list[Path], name: str, victim: str
 ) -> None:
     interface = cluster.directory / "cluster.toml" if victim == "library" else roots[0]
     with (roots[1] / name).open("rb", 0) as reader, start_writer(interface, name) as writer:
@@ -126,7 +127,7 @@ def test_mounts_agree_after_a_writer_is_killed(
             READ_PATHS["lseek"](reader.fileno(), 0, 0)
 
         def read_from_servers() -> bytes:
-            cluster.run_command("get", f"/{name}", copy := roots[1].with_name("copy"))
+            cluster.run("get", f"/{name}", copy := roots[1].with_name("copy"))
             return copy.read_bytes()
 
         def check_reads() -> bool:
@@ -143,12 +144,12 @@ def test_mounts_agree_after_a_writer_is_killed(
 
 
 def test_follower_sees_no_zeros_while_the_mount_of_the_writer_is_paused(
-    cluster: Cluster, roots: list[Path], name: str
+    cluster: LocalCluster, roots: list[Path], name: str
 ) -> None:
     """The pieces for a paused server are lost in its failover, and only the writer can send them again."""
     pid = find_mount_process(roots[0])
     with (roots[1] / name).open("rb", 0) as reader, start_writer(roots[0], name) as writer:
-        with ThreadPoolExecutor() as executor, cluster.pause_daemon("storage", 0):
+        with ThreadPoolExecutor() as executor, cluster.pause("storage-0"):
             start_write(writer)
             os.kill(pid, signal.SIGSTOP)
             try:

@@ -3,22 +3,24 @@ import contextlib
 import errno
 import itertools
 import os
-import shutil
 import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from audit import BINARY
 from audit_data import generate_bytes, summarize_bytes
-from audit_faults import Cluster
+from audit_faults import accept_disk_loss, wait_for_recovery
 from audit_interfaces import INTERFACE_NAMES
 from descriptor_model import DescriptorModel
 from read_paths import READ_PATHS
 from stream_model import StreamModel
+from harness.build import import_fairfs
+from harness.disks import restore_image, save_image
+from harness.local_cluster import LocalCluster
+from harness.waiting import wait_until
 
-import fairfs  # isort: skip (`audit` adds it to the path)
+fairfs = import_fairfs()
 
 MIB = 1 << 20
 LATE_START_DELAY_S = 13  # Longer than etcd members wait for a late one.
@@ -27,16 +29,14 @@ INDEX_PAGE_PREFIX = struct.pack("QQ", 0, 1 << 60)  # The file range that a base 
 
 @pytest.fixture
 def start_cluster(tmp_path):
-    cluster = Cluster(BINARY, tmp_path / "cluster")
+    cluster = LocalCluster(tmp_path / "cluster")
 
     def start(server_count, *options):
-        cluster.start_daemons("--servers", server_count, "--disk-size", "64MiB", *options)
+        cluster.control("up", "--servers", server_count, "--disk-size", "64MiB", *options)
         return cluster
 
     yield start
-    cluster.run_command("cluster", "down", "--dir", cluster.directory)
-    for path in cluster.directory.glob("*-[0-9]*"):
-        shutil.rmtree(path)
+    cluster.destroy()
 
 
 def connect_client(cluster):
@@ -51,13 +51,6 @@ def write_file(cluster, path, data):
 def read_file(cluster, path):
     with connect_client(cluster) as client, client.open(path) as file:
         return file.readall()
-
-
-def wait_until(condition, timeout_s=60):
-    deadline = time.monotonic() + timeout_s
-    while not condition():
-        assert time.monotonic() < deadline, f"the condition is still false after {timeout_s} s"
-        time.sleep(0.1)
 
 
 def list_up_servers(status):
@@ -90,19 +83,19 @@ def damage_matches(cluster, server, pattern):
 def test_offline_copy_restores_a_lost_index_page_when_it_returns(start_cluster):
     cluster = start_cluster(3)
     data = generate_bytes(1, MIB)
-    cluster.run_command("layout", "set", "/", "--servers", "0,1")
+    cluster.run("layout", "set", "/", "--servers", "0,1")
     write_file(cluster, "/file", data)
     for _ in range(2):  # The first start writes the page, and the second does not load it.
-        cluster.kill_daemon("storage", "all")
-        cluster.start_daemons()
-        cluster.wait_until_healthy()
+        cluster.control("kill", "--server", "all")
+        cluster.control("up")
+        wait_for_recovery(cluster)
     damage_matches(cluster, 0, INDEX_PAGE_PREFIX)
-    cluster.kill_daemon("storage", 1)
+    cluster.kill("storage-1")
     wait_until(lambda: is_replaced(cluster, 1))
     with pytest.raises(OSError):
         read_file(cluster, "/file")
-    cluster.start_daemons()
-    cluster.wait_until_healthy()
+    cluster.control("up")
+    wait_for_recovery(cluster)
     wait_until(lambda: is_readable(cluster, "/file"))
     assert read_file(cluster, "/file") == data
 
@@ -117,14 +110,14 @@ def fill_servers(client):
 @pytest.mark.parametrize("old_server", [0, 1])
 def test_old_image_does_not_undo_the_seal_of_a_truncated_file(start_cluster, old_server):
     cluster = start_cluster(4)
-    cluster.run_command("layout", "set", "/", "--servers", "0,1")
+    cluster.run("layout", "set", "/", "--servers", "0,1")
     with connect_client(cluster) as client, client.open("/file", "w") as file:
         file.write_at(0, generate_bytes(1, 3 * MIB))
         file.truncate(2 * MIB)
-    cluster.run_command("layout", "set", "/file", "--servers", "all")
-    cluster.kill_daemon("storage", "all")  # The truncation is now of an earlier epoch.
-    cluster.start_daemons()
-    cluster.wait_until_healthy()
+    cluster.run("layout", "set", "/file", "--servers", "all")
+    cluster.control("kill", "--server", "all")  # The truncation is now of an earlier epoch.
+    cluster.control("up")
+    wait_for_recovery(cluster)
     data = generate_bytes(2, 4 * MIB)
     with connect_client(cluster) as client, client.open("/file", "r+") as file:
         with connect_client(cluster) as idle_client, idle_client.open("/file", "r+") as idle_file:
@@ -133,15 +126,15 @@ def test_old_image_does_not_undo_the_seal_of_a_truncated_file(start_cluster, old
             time.sleep(1)  # For the leader to hear that the disks are full.
             image = cluster.get_disk_path(old_server).read_bytes()
             file.write_at(8 * MIB, data)  # Moves to servers 2 and 3.
-            cluster.kill_daemon("storage", "all")
+            cluster.control("kill", "--server", "all")
             cluster.get_disk_path(old_server).write_bytes(image)
-            cluster.start_daemons()
+            cluster.control("up")
             client.unlink("/filler")
-            cluster.wait_until_healthy()
+            wait_for_recovery(cluster)
             wait_until(lambda: cluster.get_status()["pending_deletion_count"] == 0)
             idle_file.write_at(11 * MIB, data[:4096])
     assert summarize_bytes(read_file(cluster, "/file")[11 * MIB :][:4096]) == summarize_bytes(data[:4096])
-    cluster.run_command("fsck")
+    cluster.run("fsck")
 
 
 def create_files(cluster, prefix):
@@ -166,7 +159,7 @@ def check_files(cluster, inodes):
 
 def kill_host(cluster, index):
     for kind in ("metadata", "etcd"):
-        cluster.kill_daemon(kind, index)
+        cluster.kill(f"{kind}-{index}")
 
 
 def test_rolled_back_and_stale_hosts_wait_for_the_late_host(start_cluster):
@@ -175,17 +168,17 @@ def test_rolled_back_and_stale_hosts_wait_for_the_late_host(start_cluster):
     inodes = create_files(cluster, "first")
     kill_host(cluster, 2)
     for kind in ("metadata", "etcd"):
-        cluster.save_image(kind, 1, f"{kind}-image")
+        save_image(cluster, f"{kind}-1", f"{kind}-image")
     inodes |= create_files(cluster, "second")
-    cluster.kill_daemon("storage", "all")
+    cluster.control("kill", "--server", "all")
     for kind in ("metadata", "etcd"):
-        cluster.restore_image(kind, 1, f"{kind}-image")
+        restore_image(cluster, f"{kind}-1", f"{kind}-image")
         for index in (1, 2):
-            cluster.start_daemon(kind, index)
+            cluster.control_daemon("restart", f"{kind}-{index}")
     time.sleep(LATE_START_DELAY_S)
     assert not cluster.get_status()["has_leader"]
-    cluster.start_daemons()
-    cluster.wait_until_healthy()
+    cluster.control("up")
+    wait_for_recovery(cluster)
     check_files(cluster, inodes | create_files(cluster, "third"))
 
 
@@ -193,33 +186,33 @@ def test_member_from_before_its_replacement_does_not_vote(start_cluster):
     cluster = start_cluster(2)
     inodes = create_files(cluster, "first")
     for index in (1, 2):
-        cluster.kill_daemon("etcd", index)
+        cluster.kill(f"etcd-{index}")
         (cluster.directory / f"etcd-{index}").rename(cluster.directory / f"image{index}")
-        cluster.start_daemons()
-        cluster.wait_until_healthy()
+        cluster.control("up")
+        wait_for_recovery(cluster)
     inodes |= create_files(cluster, "second")
-    cluster.kill_daemon("storage", "all")
-    cluster.restore_image("etcd", 1, "image1")
-    cluster.start_daemons()
-    cluster.wait_until_healthy()
+    cluster.control("kill", "--server", "all")
+    restore_image(cluster, "etcd-1", "image1")
+    cluster.control("up")
+    wait_for_recovery(cluster)
     check_files(cluster, inodes | create_files(cluster, "third"))
 
 
 def test_etcd_member_with_a_damaged_last_commit_waits_for_the_late_one(start_cluster):
     cluster = start_cluster(2)
-    cluster.kill_daemon("etcd", 2)
+    cluster.kill("etcd-2")
     inodes = create_files(cluster, "first")
-    cluster.kill_daemon("storage", "all")
+    cluster.control("kill", "--server", "all")
     log_path = max((cluster.directory / "etcd-1/member/wal").glob("*.wal"))
     end = len(log_path.read_bytes().rstrip(b"\0"))
     with log_path.open("r+b") as log:
         os.pwrite(log.fileno(), bytes(8192), end - 8192)
-    cluster.start_daemon("metadata", "all")
+    cluster.control("restart", "--metadata", "all")
     for index in (1, 2):
-        cluster.start_daemon("etcd", index)
+        cluster.control_daemon("restart", f"etcd-{index}")
     time.sleep(LATE_START_DELAY_S)
-    cluster.start_daemons()
-    cluster.wait_until_healthy()
+    cluster.control("up")
+    wait_for_recovery(cluster)
     check_files(cluster, inodes | create_files(cluster, "second"))
 
 
@@ -228,37 +221,37 @@ def test_old_image_does_not_undo_a_deletion(start_cluster, old_server):
     cluster = start_cluster(2)
     write_file(cluster, "/file", generate_bytes(1, MIB))
     image = cluster.get_disk_path(old_server).read_bytes()
-    cluster.run_command("rm", "/file")
+    cluster.run("rm", "/file")
     wait_until(lambda: cluster.get_status()["pending_deletion_count"] == 0)
-    cluster.kill_daemon("storage", "all")
+    cluster.control("kill", "--server", "all")
     cluster.get_disk_path(old_server).write_bytes(image)
-    cluster.start_daemons()
-    cluster.wait_until_healthy()
-    assert " 0 objects" in cluster.run_command("fsck")
+    cluster.control("up")
+    wait_for_recovery(cluster)
+    assert " 0 objects" in cluster.run("fsck").stdout
 
 
 def test_accepted_loss_merges_the_returned_disk_and_the_replacement(start_cluster):
     """The returned disk has the older writes, and the replacement has the newer ones and a truncation."""
     cluster = start_cluster(4)
-    cluster.run_command("layout", "set", "/", "--servers", "0,1")
+    cluster.run("layout", "set", "/", "--servers", "0,1")
     old_data, new_data = generate_bytes(1, 6 * MIB), generate_bytes(2, MIB)
     write_file(cluster, "/file", old_data)
-    cluster.kill_daemon("storage", 1)
+    cluster.kill("storage-1")
     with connect_client(cluster) as client, client.open("/file", "r+") as file:
         file.write_at(MIB // 2, new_data)
         file.truncate(4 * MIB)
         file.write_at(5 * MIB, new_data)
-    cluster.kill_daemon("storage", "all")
+    cluster.control("kill", "--server", "all")
     for daemon in [("etcd", "all"), ("metadata", "all"), ("storage", 1), ("storage", 2), ("storage", 3)]:
-        cluster.start_daemon(*daemon)
+        cluster.control_daemon("restart", "%s-%s" % daemon)
     wait_until(lambda: list_up_servers(cluster.get_status()) == [1, 2, 3])
-    cluster.accept_disk_loss()
+    accept_disk_loss(cluster)
     expected = old_data[: MIB // 2] + new_data + old_data[3 * MIB // 2 : 4 * MIB] + bytes(MIB) + new_data
     assert summarize_bytes(read_file(cluster, "/file")) == summarize_bytes(expected)
-    cluster.start_daemons()
-    cluster.wait_until_healthy()
+    cluster.control("up")
+    wait_for_recovery(cluster)
     assert summarize_bytes(read_file(cluster, "/file")) == summarize_bytes(expected)
-    cluster.run_command("fsck")
+    cluster.run("fsck")
 
 
 @pytest.fixture
@@ -269,8 +262,8 @@ def mounted_cluster(start_cluster):
     with contextlib.ExitStack() as cleanup:
         for root in roots:
             root.mkdir()
-            cluster.run_command("mount", root)
-            cleanup.callback(cluster.run_command, "umount", "--force", root)
+            cluster.run("mount", root)
+            cleanup.callback(cluster.run, "umount", "--force", root)
         yield cluster, roots
 
 
@@ -288,14 +281,14 @@ def test_page_read_during_a_metadata_outage_ends_at_the_end_of_the_file(mounted_
     (roots[0] / "file").write_bytes(data)
     with (roots[1] / "file").open("rb", 0) as file, ThreadPoolExecutor() as executor:
         assert READ_PATHS["sendfile"](file.fileno(), 0, 1) == data[:1]
-        cluster.kill_daemon("metadata", "all")
+        cluster.control("kill", "--metadata", "all")
         time.sleep(3)  # Longer than the lease.
         reads = {
             offset: executor.submit(READ_PATHS["splice"], file.fileno(), offset, 400)
             for offset in (4900, MIB)
         }
         time.sleep(6)  # Longer than the mount waits for a leader.
-        cluster.start_daemons()
+        cluster.control("up")
         for offset, read in reads.items():
             assert read.result() == data[offset:]
 

@@ -33,7 +33,7 @@ def make_parameter(bug_id, state, name, *arguments):
 
 def run_script(script, arguments, output_path):
     """Raise BugShownError if `script` shows its bug, and AssertionError if it crashes or times out."""
-    environment = {"FAIRFS_BUILD": str(REPOSITORY / "build"), **os.environ, "FAIRFS_SOURCE": str(REPOSITORY)}
+    environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "tests")}
     # SIGINT lets the script stop its cluster. A file instead of a pipe, because daemons inherit it.
     command = ["timeout", "--signal=INT", "--kill-after=30", str(TIMEOUT_S), sys.executable, "-B", script]
     with open(output_path, "w") as log:

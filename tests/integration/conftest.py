@@ -1,44 +1,40 @@
 """Fixtures that run the fairfs program named by FAIRFS_BINARY (default build/bin/fairfs)."""
-import os
-import shutil
 import socket
 import subprocess
-import time
-import tomllib
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
+from harness.build import PROGRAM, SOURCE_DIRECTORY
+from harness.local_cluster import LocalCluster as Cluster
+from harness.processes import list_processes, run_program  # noqa: F401 (tests import it)
+from harness.waiting import wait_until
 from mount_support import mount_roots, mounts  # noqa: F401 (fixtures)
 from package_support import package_directory  # noqa: F401 (fixture)
 
-REPOSITORY = Path(__file__).resolve().parents[2]
-BINARY = Path(os.environ.get("FAIRFS_BINARY", REPOSITORY / "build/bin/fairfs")).resolve()
+REPOSITORY = SOURCE_DIRECTORY
+BINARY = Path(PROGRAM).resolve()
 COMMAND_TIMEOUT_S = 300
 # The tests of these files share no fixture or port, and take too long for one worker.
 PARALLEL_FILE_NAMES = {"test_consensus.py", "test_restore.py"}
+# Any other exception, such as a NameError, is a crash, which also fails a test that is expected to fail.
+SYMPTOM_TYPES = (AssertionError, OSError, subprocess.SubprocessError, pytest.fail.Exception)
 
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    """Make one worker run all tests of each file that is not in PARALLEL_FILE_NAMES."""
+    """Narrow the xfail marks, and give each file that is not in PARALLEL_FILE_NAMES to one worker."""
     for item in items:
+        for mark in item.iter_markers("xfail"):
+            mark.kwargs.setdefault("raises", SYMPTOM_TYPES)
         if item.path.name not in PARALLEL_FILE_NAMES:
             item.add_marker(pytest.mark.xdist_group(item.path.stem))
 
 
 def run_fairfs(*arguments: object, check: bool = True, **options: Any) -> subprocess.CompletedProcess[str]:
     """Run the program and capture its output. If `check` is set, a nonzero exit status fails the test."""
-    result = subprocess.run(
-        [str(BINARY), *map(str, arguments)],
-        capture_output=True,
-        text=True,
-        timeout=COMMAND_TIMEOUT_S,
-        **options,
-    )
-    assert not check or result.returncode == 0, f"{result.args} failed:\n{result.stdout}{result.stderr}"
-    return result
+    return run_program([BINARY, *arguments], COMMAND_TIMEOUT_S, check, **options)
 
 
 class KnownBugError(AssertionError):
@@ -49,13 +45,6 @@ def check_result(actual: object, expected: object, is_known_bug: bool) -> None:
     """Assert that `actual` equals `expected`. A mismatch raises KnownBugError if `is_known_bug` is set."""
     if actual != expected:
         raise (KnownBugError if is_known_bug else AssertionError)(f"expected {expected!r}, got {actual!r}")
-
-
-def wait_until(condition: Callable[[], object], timeout_s: float = 60) -> None:
-    deadline = time.monotonic() + timeout_s
-    while not condition():
-        assert time.monotonic() < deadline, f"the condition is still false after {timeout_s} s"
-        time.sleep(0.05)
 
 
 def wait_until_repeatable(attempt: Callable[[], bool]) -> None:
@@ -73,48 +62,6 @@ def find_free_port(host: str) -> int:
         except OSError:
             continue
     raise AssertionError(f"{host} has no free port")
-
-
-def list_processes(text: object) -> list[int]:
-    """Return the pids of the live processes whose command line contains `text`."""
-    pids = []
-    for path in Path("/proc").glob("[0-9]*/cmdline"):
-        try:
-            if str(text).encode() in path.read_bytes():
-                pids.append(int(path.parent.name))
-        except OSError:
-            continue  # The process has exited.
-    return pids
-
-
-class Cluster:
-    """A local cluster in `directory`."""
-
-    def __init__(self, directory: Path) -> None:
-        self.directory = directory
-        self.config_path = directory / "cluster.toml"
-        self.environment = {**os.environ, "FAIRFS_CONFIG": str(self.config_path)}
-
-    def run(self, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
-        """Run a fairfs command against this cluster."""
-        return run_fairfs(*arguments, env=self.environment, **options)
-
-    def control(self, action: str, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
-        """Run `fairfs cluster ACTION` on this cluster."""
-        return run_fairfs("cluster", action, "--dir", self.directory, *arguments, **options)
-
-    def load_config(self) -> dict[str, Any]:
-        return tomllib.loads(self.config_path.read_text())
-
-    def get_pid(self, daemon_name: str) -> int:
-        """Return the last pid of a daemon such as "storage-0"."""
-        return int((self.directory / "run" / f"{daemon_name}.pid").read_text().split()[0])
-
-    def destroy(self) -> None:
-        """Stop the cluster and remove everything but its logs."""
-        self.control("down", check=False)
-        for path in self.directory.glob("*-[0-9]*"):
-            shutil.rmtree(path, ignore_errors=True)
 
 
 @pytest.fixture

@@ -1,6 +1,6 @@
 """Writes the cluster archive that test_released_cluster.py opens, with the program named by FAIRFS_BINARY.
 
-Usage: released_cluster.py ARCHIVE.tar.xz
+Usage: PYTHONPATH=tests released_cluster.py ARCHIVE.tar.xz
 """
 import fcntl
 import hashlib

@@ -5,14 +5,16 @@ import sys
 from pathlib import Path
 
 import pytest
-from conftest import BINARY, REPOSITORY
+from conftest import REPOSITORY
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="acts as another uid")
 
 PROGRAM = """
 import os, sys
 from pathlib import Path
-from site_support import ALICE_UID, Site, call_as, get_outcome, wait_until
+from harness.local_cluster import SharedCluster
+from harness.users import ALICE_UID, call_as, get_outcome
+from harness.waiting import wait_until
 
 GID, FORMER_GID, UNRESOLVED_GID = 61500, 61501, 61502
 
@@ -44,7 +46,7 @@ os.utime(group_path, (1, 1))  # nss_wrapper reloads a file if its modification t
 os.environ.update(
     LD_PRELOAD="libnss_wrapper.so", NSS_WRAPPER_PASSWD=str(passwd_path), NSS_WRAPPER_GROUP=str(group_path)
 )
-with Site() as site, open(group_path, "a") as group_file:
+with SharedCluster() as site, open(group_path, "a") as group_file:
     path = site.mount() / "group"
     path.mkdir(0o770)
     os.chown(path, 0, GID)
@@ -64,8 +66,8 @@ with Site() as site, open(group_path, "a") as group_file:
 HIDDEN_OUTAGE_PROGRAM = """
 import os, subprocess, sys
 from pathlib import Path
-from site_support import ALICE_UID, Site, call_as
-from user_mount_support import enter_mount_namespace
+from harness.local_cluster import SharedCluster
+from harness.users import ALICE_UID, call_as, enter_mount_namespace
 
 GID = 61502
 
@@ -77,7 +79,7 @@ enter_mount_namespace()
 config_path = Path(sys.argv[1], "nsswitch.conf")
 config_path.write_text("passwd: files\\nhosts: files\\ngroup: unavailable_service files\\n")
 subprocess.run(["mount", "--bind", config_path, "/etc/nsswitch.conf"], check=True)
-with Site() as site:
+with SharedCluster() as site:
     path = site.mount() / "group"
     path.mkdir(0o770)
     os.chown(path, 0, GID)
@@ -86,11 +88,7 @@ with Site() as site:
 
 
 def run_program(source: str, directory: Path) -> list[str]:
-    environment = os.environ | {
-        "FAIRFS_BUILD": str(BINARY.parents[1]),
-        "FAIRFS_SOURCE": str(REPOSITORY),
-        "PYTHONPATH": str(REPOSITORY / "tests/finds/scripts/permissions"),
-    }
+    environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "tests")}
     (directory / "program.py").write_text(source)
     command = [sys.executable, "-B", directory / "program.py", directory]
     return subprocess.check_output(command, env=environment, text=True, timeout=300).splitlines()

@@ -1,4 +1,4 @@
-"""The mount of a user other than root, in the private mount namespace of tests/finds/scripts/permissions."""
+"""The mount of a user other than root, in a private mount namespace."""
 import os
 import subprocess
 import sys
@@ -6,20 +6,20 @@ import textwrap
 from pathlib import Path
 
 import pytest
-from conftest import BINARY, REPOSITORY, KnownBugError, check_result
+from conftest import REPOSITORY, KnownBugError, check_result
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="creates a mount namespace")
 
 PROGRAM = """
 import os
-from site_support import ALICE_UID, call_as, make_home
-from user_mount_support import UserSite, enter_mount_namespace
+from harness.local_cluster import SharedCluster
+from harness.users import ALICE_UID, call_as, enter_mount_namespace, make_home
 
 def run_scenario(own_home, shared_home):
 {body}
 
 enter_mount_namespace()
-with UserSite() as site:
+with SharedCluster() as site:
     home = make_home(site.mount(), "home", ALICE_UID)
     make_home(site.local_directory, "work", ALICE_UID)
     root = site.mount_as(ALICE_UID, "local/work/mount")
@@ -34,11 +34,7 @@ def run_as_mount_owner(body: str, tmp_path: Path, setup: str = "") -> str:
     script_path = tmp_path / "scenario.py"
     body, setup = (textwrap.indent(textwrap.dedent(text), "    ") for text in (body, setup))
     script_path.write_text(PROGRAM.format(body=body, setup=setup))
-    environment = os.environ | {
-        "FAIRFS_BUILD": str(BINARY.parents[1]),
-        "FAIRFS_SOURCE": str(REPOSITORY),
-        "PYTHONPATH": str(REPOSITORY / "tests/finds/scripts/permissions"),
-    }
+    environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "tests")}
     return subprocess.check_output(
         [sys.executable, script_path], env=environment, text=True, timeout=300
     ).strip()
@@ -63,7 +59,7 @@ def test_link_does_not_wait_for_agent(tmp_path: Path, is_traceable: bool) -> Non
     body = f"""
         import signal, subprocess, sys, time
         source = "import ctypes, os; ctypes.CDLL(None).prctl(4, {is_traceable}); os.link('f', 'link')"
-        from user_mount_support import find_mount_processes
+        from harness.processes import find_mount_processes
         _, agent_pid = find_mount_processes(own_home.parent)
         with open(own_home / "f", "w+b", 0) as file:
             os.kill(agent_pid, signal.SIGSTOP)
@@ -189,7 +185,8 @@ def test_parent_follows_mode_of_private_directory(tmp_path: Path, is_moved: bool
                   "until [ -e denied ]; do sleep 0.1; done; chmod 755 private; touch granted")
         subprocess.Popen(["timeout", "60", "sh", "-c", script], cwd=home, stdout=subprocess.DEVNULL)"""
     body = f"""
-        from site_support import get_outcome, wait_until
+        from harness.users import get_outcome
+        from harness.waiting import wait_until
         os.chdir(own_home / ("job" if {is_moved} else "private/job"))
         (own_home / "opened").touch()
         wait_until((own_home / "moved").exists)

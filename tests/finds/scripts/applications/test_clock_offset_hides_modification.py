@@ -8,11 +8,11 @@ import subprocess
 import time
 from pathlib import Path
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     login_node = cluster.start_mount("login")
-    cluster_environment = cluster.environment
     library_path = cluster.directory / "shift_wall_clock.so"
     subprocess.run(
         [
@@ -26,9 +26,7 @@ with Cluster() as cluster:
         ],
         check=True,
     )
-    cluster.environment = dict(cluster_environment, LD_PRELOAD=str(library_path))
-    compute_node = cluster.start_mount("compute")
-    cluster.environment = cluster_environment
+    compute_node = cluster.start_mount("compute", env=cluster.environment | {"LD_PRELOAD": str(library_path)})
     backup_path = cluster.directory / "backup"
 
     (login_node / "result").write_text("old value")

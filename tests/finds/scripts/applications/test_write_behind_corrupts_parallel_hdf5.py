@@ -7,7 +7,8 @@ import os
 import subprocess
 from pathlib import Path
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 ROUND_COUNT = 10
 MPI_COMMAND = [
@@ -29,7 +30,7 @@ MPI_COMMAND = [
     "4",
 ]
 
-with Cluster(server_count=4) as cluster:
+with LocalCluster(server_count=4) as cluster:
     program = cluster.directory / "hdf5_fill_checkpoint"
     subprocess.run(
         [

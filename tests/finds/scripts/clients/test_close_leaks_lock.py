@@ -4,11 +4,14 @@ With --control, the close has no cancellation and the metadata servers keep runn
 """
 import subprocess
 import sys
+from pathlib import Path
 
-from cluster_support import IS_CONTROL, report_result, start_cluster
+from harness.build import compile_client
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, report_difference
 
-with start_cluster() as cluster:
-    program = cluster.compile_program("close_leaks_lock.c")
+with LocalCluster(disk_size="512MiB") as cluster:
+    program = compile_client(Path(__file__).with_name("close_leaks_lock.c"), cluster.directory)
     processes = {}
     for mode in ("timeout", "plain" if IS_CONTROL else "cancel"):
         process = subprocess.Popen(
@@ -19,13 +22,13 @@ with start_cluster() as cluster:
             continue
         process.stdout.readline()
         if not IS_CONTROL:
-            cluster.run_cluster_command("kill", "--metadata", "all")
+            cluster.control("kill", "--metadata", "all")
         process.stdin.write("\n")
         process.stdout.readline()
-        cluster.run_cluster_command("up")
+        cluster.control("up")
         process.stdin.write("\n")
     failures = [
-        report_result(
+        report_difference(
             f"another client's lock after the close ({mode})",
             "granted",
             process.communicate(timeout=90)[0].strip(),

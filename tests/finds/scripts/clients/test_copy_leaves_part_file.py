@@ -8,7 +8,9 @@ import subprocess
 import sys
 import time
 
-from cluster_support import IS_CONTROL, PROGRAM, report_result, start_cluster
+from harness.build import PROGRAM
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, report_difference
 
 TRIAL_COUNT = 5
 
@@ -31,11 +33,11 @@ def count_part_files(names):
 
 
 signal.signal(signal.SIGHUP, signal.SIG_DFL)  # nohup would pass on SIG_IGN.
-with start_cluster(disk_size="1GiB") as cluster:
+with LocalCluster() as cluster:
     source = cluster.directory / "source"
     source.write_bytes(os.urandom(1 << 20) * 96)
-    cluster.run_command("put", source, "/source")
-    cluster.run_command("job", "set", "slow", "--limit", "8MiB/s")
+    cluster.run("put", source, "/source")
+    cluster.run("job", "set", "slow", "--limit", "8MiB/s")
     triggers = {
         "SIGHUP": lambda arguments: interrupt_command(arguments, signal.SIGHUP),
         "timeout": run_with_timeout,
@@ -44,14 +46,14 @@ with start_cluster(disk_size="1GiB") as cluster:
     for name, trigger in triggers.items():
         local_directory = cluster.directory / name
         local_directory.mkdir()
-        cluster.run_command("mkdir", name)
+        cluster.run("mkdir", name)
         for _ in range(TRIAL_COUNT):
             trigger(["put", "--job", "slow", source, f"{name}/copy"])
             trigger(["get", "--job", "slow", "/source", local_directory / "copy"])
-        remote_names = cluster.run_command("ls", name).stdout.split()
+        remote_names = cluster.run("ls", name).stdout.split()
         failures.append(
-            report_result(f".part files of {TRIAL_COUNT} puts, {name}", 0, count_part_files(remote_names))
+            report_difference(f".part files of {TRIAL_COUNT} puts, {name}", 0, count_part_files(remote_names))
         )
         local_count = count_part_files(os.listdir(local_directory))
-        failures.append(report_result(f".part files of {TRIAL_COUNT} gets, {name}", 0, local_count))
+        failures.append(report_difference(f".part files of {TRIAL_COUNT} gets, {name}", 0, local_count))
 sys.exit(any(failures))

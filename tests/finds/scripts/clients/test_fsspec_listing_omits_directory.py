@@ -8,7 +8,9 @@ import sys
 import threading
 import time
 
-from cluster_support import IS_CONTROL, PROGRAM, create_file_system, report_result, start_cluster
+from harness.build import PROGRAM, create_file_system
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, report_difference
 
 DURATION_S = 10
 FILE_COUNT = 20
@@ -32,12 +34,12 @@ def count_failures(is_correct):
     return results.count(False), len(results)
 
 
-with start_cluster() as cluster:
+with LocalCluster(disk_size="512MiB") as cluster:
     file_system = create_file_system()
     file_system.pipe({f"/runs/data/{index}.nc": b"acknowledged" for index in range(FILE_COUNT)})
     file_system.mkdir("/other")
-    source = cluster.directory / "logs"
-    source.mkdir()
+    source = cluster.directory / "local" / "logs"
+    source.mkdir(parents=True)
     for index in range(32):
         (source / f"{index}.log").write_text("running\n")
 
@@ -71,7 +73,7 @@ with start_cluster() as cluster:
     try:
         for name, is_correct in checks.items():
             failure_count, call_count = count_failures(is_correct)
-            failures.append(report_result(f"{name}, of {call_count}", 0, failure_count))
+            failures.append(report_difference(f"{name}, of {call_count}", 0, failure_count))
     finally:
         stop_event.set()
         uploader.join()

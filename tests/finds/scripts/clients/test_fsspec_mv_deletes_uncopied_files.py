@@ -9,7 +9,9 @@ import multiprocessing
 import sys
 import time
 
-from cluster_support import IS_CONTROL, create_file_system, report_result, start_cluster
+from harness.build import create_file_system
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, report_difference
 
 import fairfs
 
@@ -26,7 +28,7 @@ def write_temporary_files(path, stop_event):
         time.sleep(0.002)
 
 
-with start_cluster():
+with LocalCluster(disk_size="512MiB"):
     file_system = create_file_system()
     file_system.mkdir("/other")
     stop_event = multiprocessing.Event()
@@ -56,5 +58,7 @@ with start_cluster():
     for writer in writers:
         writer.join(60)
 sys.exit(
-    report_result(f"outcomes of the moves, of {move_count}, after which result.nc exists nowhere", [], losses)
+    report_difference(
+        f"outcomes of the moves, of {move_count}, after which result.nc exists nowhere", [], losses
+    )
 )

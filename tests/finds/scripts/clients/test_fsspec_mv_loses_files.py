@@ -4,7 +4,9 @@ With --control, the destination directory exists, and lies outside of the source
 """
 import sys
 
-from cluster_support import IS_CONTROL, create_file_system, report_result, start_cluster
+from harness.build import create_file_system
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, report_difference
 
 
 def read_contents(file_system, root):
@@ -23,7 +25,9 @@ def check_move_to_new_directory(file_system, root):
         file_system.mkdir(f"{root}/archive")
     for name in ("jan.nc", "feb.nc", "mar.nc"):
         file_system.mv(f"{root}/{name}", f"{root}/archive/")
-    return report_result("mv(FILE, 'archive/') for three files", expected, read_contents(file_system, root))
+    return report_difference(
+        "mv(FILE, 'archive/') for three files", expected, read_contents(file_system, root)
+    )
 
 
 def check_move_into_subdirectory(file_system, root, source):
@@ -35,7 +39,7 @@ def check_move_into_subdirectory(file_system, root, source):
     except OSError as error:
         print(f"mv was refused: {error}")
     name = f"mv({source!r}, {destination!r}, recursive=True)"
-    return report_result(name, expected, sorted(set(read_contents(file_system, root))))
+    return report_difference(name, expected, sorted(set(read_contents(file_system, root))))
 
 
 def check_move_of_symlink(file_system, root):
@@ -46,10 +50,10 @@ def check_move_of_symlink(file_system, root):
         file_system.client.make_symlink("run7", f"{root}/latest")
     file_system.mv(f"{root}/latest", f"{root}/links/", recursive=True)
     name = "files in run7 after mv('latest', 'links/', recursive=True), where latest -> run7"
-    return report_result(name, [f"{root}/run7/jan.nc"], file_system.find(f"{root}/run7"))
+    return report_difference(name, [f"{root}/run7/jan.nc"], file_system.find(f"{root}/run7"))
 
 
-with start_cluster():
+with LocalCluster(disk_size="512MiB"):
     file_system = create_file_system()
     failures = [
         check_move_to_new_directory(file_system, "/a"),

@@ -5,9 +5,11 @@
 """
 import sys
 
-from cluster_support import IS_CONTROL, create_file_system, report_result, start_cluster
+from harness.build import create_file_system
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, report_difference
 
-with start_cluster():
+with LocalCluster(disk_size="512MiB"):
     filesystem = create_file_system()
     inner_name = "other" if IS_CONTROL else "out"
     filesystem.pipe({"/run/out/result": b"outer", f"/run/out/{inner_name}/result": b"inner"})
@@ -17,4 +19,4 @@ with start_cluster():
         print("mv was refused:", error)
     contents = filesystem.cat(filesystem.find("/run"))
 print("files:", contents)
-sys.exit(report_result("the contents of all files", [b"inner", b"outer"], sorted(contents.values())))
+sys.exit(report_difference("the contents of all files", [b"inner", b"outer"], sorted(contents.values())))

@@ -4,7 +4,9 @@ With --control, /scratch/input is a regular file instead of a symlink.
 """
 import sys
 
-from cluster_support import IS_CONTROL, create_file_system, report_result, start_cluster
+from harness.build import create_file_system
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, report_difference
 
 
 def check_removal(file_system, root, pattern):
@@ -17,10 +19,10 @@ def check_removal(file_system, root, pattern):
         file_system.client.make_symlink(f"{root}/archive", f"{root}/scratch/input")
     file_system.rm(f"{root}/{pattern}", recursive=True)
     name = f"files in archive after rm({pattern!r}, recursive=True)"
-    return report_result(name, kept_paths, file_system.find(f"{root}/archive"))
+    return report_difference(name, kept_paths, file_system.find(f"{root}/archive"))
 
 
-with start_cluster():
+with LocalCluster(disk_size="512MiB"):
     file_system = create_file_system()
     failures = [
         check_removal(file_system, "/a", "scratch/*"),

@@ -7,7 +7,9 @@ import io
 import sys
 
 import numpy
-from cluster_support import IS_CONTROL, create_file_system, report_result, start_cluster
+from harness.build import create_file_system
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, report_difference
 
 DATA = bytes(range(256))
 
@@ -33,7 +35,7 @@ def load_array(file_system):
         return numpy.load(io.BytesIO(file.read()) if IS_CONTROL else file).tolist()
 
 
-with start_cluster():
+with LocalCluster(disk_size="512MiB"):
     file_system = create_file_system()
     file_system.pipe_file("/data", DATA)
     cases = {
@@ -47,5 +49,5 @@ with start_cluster():
             actual = function(file_system)
         except Exception as error:
             actual = repr(error)
-        failures.append(report_result(function.__name__, expected, actual))
+        failures.append(report_difference(function.__name__, expected, actual))
 sys.exit(any(failures))

@@ -8,7 +8,9 @@ import subprocess
 import sys
 import time
 
-from cluster_support import IS_CONTROL, create_file_system, report_result, start_cluster
+from harness.build import create_file_system
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, report_difference
 
 TRIAL_COUNT = 10
 WRITER = """
@@ -39,11 +41,13 @@ def find_duplicates(file_system, path):
 
 
 signal.signal(signal.SIGINT, signal.default_int_handler)  # A background shell job would pass on SIG_IGN.
-with start_cluster():
+with LocalCluster(disk_size="512MiB"):
     file_system = create_file_system()
     duplicates = [
         record for trial in range(TRIAL_COUNT) for record in find_duplicates(file_system, f"/log{trial}")
     ]
 sys.exit(
-    report_result(f"records that were written once and appear twice, in {TRIAL_COUNT} files", [], duplicates)
+    report_difference(
+        f"records that were written once and appear twice, in {TRIAL_COUNT} files", [], duplicates
+    )
 )

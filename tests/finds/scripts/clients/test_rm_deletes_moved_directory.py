@@ -7,28 +7,30 @@ import subprocess
 import sys
 import time
 
-from cluster_support import IS_CONTROL, PROGRAM, report_result, start_cluster
+from harness.build import PROGRAM
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, report_difference
 
 import fairfs
 
 DIRECTORY_COUNT = 800
 FILE_COUNT = 10
 
-with start_cluster() as cluster:
+with LocalCluster(disk_size="512MiB") as cluster:
     source = cluster.directory / "scratch"
     for directory_index in range(DIRECTORY_COUNT):
         (source / f"run{directory_index}").mkdir(parents=True)
         for file_index in range(FILE_COUNT):
             (source / f"run{directory_index}" / str(file_index)).write_text("acknowledged")
-    cluster.run_command("put", "-r", source, "/scratch", timeout=240)
-    cluster.run_command("mkdir", "/home")
+    cluster.run("put", "-r", source, "/scratch", timeout_s=240)
+    cluster.run("mkdir", "/home")
     client = fairfs.Client()
     inode_count = client.get_usage().file_count
 
     def move_directory():
         """Move one directory, and return its new path in a list if it is complete after the move."""
         name = next(name for name in client.list_directory("/scratch") if name.startswith("run4"))
-        cluster.run_command("mv", f"/scratch/{name}", "/home")
+        cluster.run("mv", f"/scratch/{name}", "/home")
         return [f"/home/{name}"] if len(client.list_directory(f"/home/{name}")) == FILE_COUNT else []
 
     moved_paths = move_directory() if IS_CONTROL else []
@@ -39,4 +41,4 @@ with start_cluster() as cluster:
         moved_paths = move_directory()
     print(f"rm exited with {remover.wait(timeout=240)}")
     actual = {path: len(client.list_directory(path)) for path in moved_paths}
-sys.exit(report_result("files in the moved directory", dict.fromkeys(moved_paths, FILE_COUNT), actual))
+sys.exit(report_difference("files in the moved directory", dict.fromkeys(moved_paths, FILE_COUNT), actual))

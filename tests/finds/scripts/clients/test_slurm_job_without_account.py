@@ -8,7 +8,9 @@ import os
 import subprocess
 import sys
 
-from cluster_support import BUILD_DIRECTORY, IS_CONTROL, SOURCE_DIRECTORY, report_result, start_cluster
+from harness.build import BUILD_DIRECTORY, SOURCE_DIRECTORY
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, report_difference
 
 SLURM_CONFIG = """ClusterName=test
 SlurmctldHost=localhost(127.0.0.1)
@@ -44,7 +46,7 @@ if "--in-namespace" not in sys.argv:
     os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv, "--in-namespace"])
 assert os.readlink("/proc/self/ns/net") != os.readlink(f"/proc/{os.getppid()}/ns/net")
 subprocess.run("ip link set lo up && ip address add 127.0.0.2/8 dev lo", shell=True, check=True)
-with start_cluster() as cluster:
+with LocalCluster(disk_size="512MiB") as cluster:
     directory = cluster.directory / "slurm"
     directory.mkdir()
     (directory / "slurm.conf").write_text(SLURM_CONFIG.format(directory=directory))
@@ -68,4 +70,4 @@ with start_cluster() as cluster:
         for line in (directory / "jobs").read_text().splitlines()
         if line.startswith("slurm.1.test")
     )
-sys.exit(report_result("account of slurm.1.test", "climate" if IS_CONTROL else "-", row[-1]))
+sys.exit(report_difference("account of slurm.1.test", "climate" if IS_CONTROL else "-", row[-1]))

@@ -4,18 +4,24 @@ The client needs about 2.5 GiB of memory. With --control, the same list is writt
 """
 import subprocess
 import sys
+from pathlib import Path
 
-from cluster_support import IS_CONTROL, report_result, start_cluster
+from harness.build import compile_client
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, report_difference
 
 EXTENT_COUNT = 1 << 20
 TIMEOUT_MS = 150_000
 
-with start_cluster(server_count=4, disk_size="1GiB") as cluster:
+with LocalCluster(server_count=4) as cluster:
     arguments = [EXTENT_COUNT, 0 if IS_CONTROL else 16 << 20, TIMEOUT_MS]
-    command = [cluster.compile_program("large_list.c"), *map(str, arguments)]
+    command = [
+        compile_client(Path(__file__).with_name("large_list.c"), cluster.directory),
+        *map(str, arguments),
+    ]
     output = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, timeout=270).stdout
-    written_count = cluster.run_command("get", "/column", "-", text=False).stdout.count(b"12345678")
+    written_count = cluster.run("get", "/column", "-", text=False).stdout.count(b"12345678")
 expected = ("success", EXTENT_COUNT)
 sys.exit(
-    report_result("(result of the sync, extents in the file)", expected, (output.strip(), written_count))
+    report_difference("(result of the sync, extents in the file)", expected, (output.strip(), written_count))
 )

@@ -9,18 +9,22 @@ import os
 import sys
 import time
 
-from host_support import IS_CONTROL, MIB, create_cluster, enter_namespaces, get_outcome, start_as
+from harness.build import import_fairfs
+from harness.dns import HostNameCluster
+from harness.namespaces import enter_namespaces
+from harness.script import IS_CONTROL, MIB
+from harness.users import call_as, get_outcome
 
 UID = 61001
 FILE_SIZE = 8 * MIB
 
 
 def main():
-    enter_namespaces()
-    with create_cluster(server_count=3) as cluster:
+    enter_namespaces("net", "mount")
+    with HostNameCluster(server_count=3) as cluster:
         cluster.start_munged()
         cluster.bootstrap()
-        fairfs = cluster.import_fairfs()
+        fairfs = import_fairfs()
         data = os.urandom(FILE_SIZE)
         with fairfs.Client() as client:
             client.make_directory("/scratch", 0o777)
@@ -39,17 +43,17 @@ def main():
                 client = fairfs.Client(timeout_s=30)
                 return collections.Counter(get_outcome(function, client, path) for path in paths)
 
-            return start_as(UID, count_outcomes)()
+            return call_as(UID, count_outcomes, timeout_s=180)
 
         old_paths = [f"/scratch/old-{index}" for index in range(20)]
         print("writes before the addition:", dict(run_as_user(write_file, old_paths)))
 
         cluster.start_munged("munge-new", key_name="munge" if IS_CONTROL else "munge-new")
-        cluster.storage_hosts.append("127.0.2.4")
+        cluster.add_sparse_server("127.0.2.4", "512MiB")
         cluster.write_config()
         new_host_config_path = cluster.directory / "cluster-new.toml"  # Differs only in munge_socket.
         cluster.write_config(new_host_config_path, munge_name="munge-new")
-        cluster.start("storage", 3, config_path=new_host_config_path)
+        cluster.start_daemon("storage-3", "--config", new_host_config_path)
         cluster.wait_until_healthy()
         time.sleep(1)
 
@@ -62,7 +66,7 @@ def main():
         has_warning = "storage server 3 could not verify" in cluster.run("status").stdout
         print(f"warning of `status`: expected {not IS_CONTROL}, got {has_warning}")
 
-        cluster.kill_process("munge-new")
+        cluster.kill("munge-new")
         cluster.start_munged("munge-new", key_name="munge")
         print("reads with the site's key on the new host:", dict(run_as_user(read_file, old_paths)))
         return 0 if all(set(outcome) == {"ok"} for outcome in outcomes) and has_warning != IS_CONTROL else 1

@@ -9,18 +9,22 @@ import resource
 import sys
 import time
 
-from host_support import IS_CONTROL, MIB, create_cluster, enter_namespaces, get_outcome, start_as
+from harness.build import import_fairfs
+from harness.dns import HostNameCluster
+from harness.namespaces import enter_namespaces
+from harness.script import IS_CONTROL, MIB
+from harness.users import call_as, get_outcome
 
 TIMEOUT_S = 20
 
 
 def main():
-    enter_namespaces()
-    with create_cluster(uses_host_names=not IS_CONTROL) as cluster:
+    enter_namespaces("net", "mount")
+    with HostNameCluster(uses_host_names=not IS_CONTROL) as cluster:
         hosts = "".join(f"{addresses[0]} {name}\n" for name, addresses in cluster.records.items())
         cluster.replace_system_file("/etc/hosts", "127.0.0.1 localhost\n" + hosts)
         cluster.bootstrap()
-        fairfs = cluster.import_fairfs()
+        fairfs = import_fairfs()
         data = os.urandom(16 * MIB)
         with fairfs.Client() as client, client.open("/file", "wb") as file:
             file.write(data)
@@ -40,7 +44,7 @@ def main():
                 os.close(descriptor)
             return outcome, time.monotonic() - start_time
 
-        outcome, duration_s = start_as(0, read_without_descriptors)()
+        outcome, duration_s = call_as(0, read_without_descriptors, timeout_s=180)
         print(
             f"expected: ok or EMFILE at once\ngot: {outcome} after {duration_s:.1f} s (timeout_s={TIMEOUT_S})"
         )

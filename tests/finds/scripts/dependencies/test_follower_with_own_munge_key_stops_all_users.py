@@ -6,23 +6,25 @@ Expected: a MUNGE user's command succeeds. With --control the reinstalled host h
 import shutil
 import sys
 
-from host_support import IS_CONTROL, create_cluster, enter_namespaces
+from harness.dns import HostNameCluster
+from harness.namespaces import enter_namespaces
+from harness.script import IS_CONTROL
 
 UID = 61001
 
 
 def main():
-    enter_namespaces()
-    with create_cluster(server_count=3) as cluster:
+    enter_namespaces("net", "mount")
+    with HostNameCluster(server_count=3) as cluster:
         cluster.start_munged()
         cluster.bootstrap()
-        cluster.kill_process("metadata-0")
+        cluster.kill("metadata-0")
         shutil.rmtree(cluster.directory / "metadata-0")
         cluster.run("mkdir", "/directory")  # Waits for another leader.
         cluster.start_munged("munge-new", key_name="munge" if IS_CONTROL else "munge-new")
         new_host_config_path = cluster.directory / "cluster-new.toml"  # Differs only in munge_socket.
         cluster.write_config(new_host_config_path, munge_name="munge-new")
-        cluster.start("metadata", 0, config_path=new_host_config_path)
+        cluster.start_daemon("metadata-0", "--config", new_host_config_path)
         cluster.wait_until_healthy()
 
         results = [
@@ -30,7 +32,7 @@ def main():
         ]
         failures = [result.stderr.strip() for result in results if result.returncode != 0]
         print(
-            f"leader: {cluster.find_leader_index()}; status: {cluster.run('status').stdout.splitlines()[0]}"
+            f"leader: {cluster.find_leader()}; status: {cluster.run('status').stdout.splitlines()[0]}"
         )
         print(f"`fairfs ls /` as uid {UID}: expected 0 failures of 10, got {len(failures)}: {set(failures)}")
         has_warning = "metadata server 0 could not verify" in cluster.run("status").stdout

@@ -4,11 +4,16 @@ The daemons run as in "Starting daemons" of docs/configuration.md, with the defa
 strace delays each writev of metadata server 0 by 20 ms, as a busy host would; --no-delay leaves that out.
 Expected: every daemon keeps running. With --control munged is not restarted.
 """
+import os
 import signal
 import sys
 import time
 
-from host_support import IS_CONTROL, create_cluster, enter_namespaces, get_outcome, start_as
+from harness.build import import_fairfs
+from harness.dns import HostNameCluster
+from harness.namespaces import enter_namespaces
+from harness.script import IS_CONTROL
+from harness.users import UserProcess, get_outcome
 
 UID = 61001
 PROCESS_COUNT = 16
@@ -16,16 +21,16 @@ TIMEOUT_S = 120 if "--no-delay" in sys.argv else 30
 
 
 def main():
-    enter_namespaces()
-    with create_cluster(server_count=3) as cluster:
+    enter_namespaces("net", "mount")
+    with HostNameCluster(server_count=3) as cluster:
         cluster.start_munged()
         cluster.start_munged("munge-server")
         server_config_path = cluster.directory / "cluster-server.toml"  # Differs only in munge_socket.
         cluster.write_config(server_config_path, munge_name="munge-server")
-        cluster.bootstrap(lambda kind, index: {"config_path": server_config_path})
-        fairfs = cluster.import_fairfs()
+        cluster.bootstrap(env=os.environ | {"FAIRFS_CONFIG": str(server_config_path)})
+        fairfs = import_fairfs()
         if "--no-delay" not in sys.argv:
-            cluster.spawn(
+            cluster.start_process(
                 "strace",
                 [
                     "strace",
@@ -54,7 +59,7 @@ def main():
                 if name != "strace" and process.poll() is not None
             }
 
-        waiters = [start_as(UID, connect_repeatedly) for _ in range(PROCESS_COUNT)]
+        waiters = [UserProcess(UID, connect_repeatedly, timeout_s=180) for _ in range(PROCESS_COUNT)]
         deadline = time.monotonic() + TIMEOUT_S
         restart_count = 0
         while time.monotonic() < deadline and not list_dead_daemons():
@@ -66,8 +71,8 @@ def main():
             cluster.start_munged("munge-server")
             restart_count += 1
         stop_path.touch()
-        for wait_for_outcome in waiters:
-            wait_for_outcome()
+        for user_process in waiters:
+            user_process.wait_for_outcome()
         print(
             f"dead daemons after {restart_count} restarts of munged: expected none, got {list_dead_daemons()}"
         )

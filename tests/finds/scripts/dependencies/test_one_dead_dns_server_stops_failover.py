@@ -8,7 +8,11 @@ import socket
 import sys
 import time
 
-from host_support import IS_CONTROL, MIB, create_cluster, enter_namespaces, get_outcome
+from harness.build import import_fairfs
+from harness.dns import HostNameCluster
+from harness.namespaces import enter_namespaces
+from harness.script import IS_CONTROL, MIB
+from harness.users import get_outcome
 
 TIMEOUT_S = 45
 
@@ -21,11 +25,11 @@ def measure_call(name, function):
 
 
 def main():
-    enter_namespaces()
-    with create_cluster(uses_host_names=True) as cluster:
+    enter_namespaces("net", "mount")
+    with HostNameCluster(uses_host_names=True) as cluster:
         first_dns_server, _ = cluster.start_dns_servers()
         cluster.bootstrap()
-        fairfs = cluster.import_fairfs()
+        fairfs = import_fairfs()
         client = fairfs.Client(timeout_s=TIMEOUT_S)
         file = client.open("/file", "w+b")
         file.write_at(0, bytes(16 * MIB))
@@ -52,7 +56,7 @@ def main():
             measure_call("fairfs ls /", list_root),
             measure_call("overwrite by a running client", overwrite_file),
         ]
-        cluster.kill_process(f"metadata-{cluster.find_leader_index()}")
+        cluster.kill(cluster.find_leader())
         results.append(measure_call("mkdir by the running client after the leader's crash", create_directory))
         results.append(measure_call("overwrite by the running client", overwrite_file))
         first_dns_server.is_silent, first_dns_server.delay_s = False, 0

@@ -7,13 +7,15 @@ import os
 import subprocess
 import sys
 
-from host_support import IS_CONTROL, create_cluster, enter_namespaces
+from harness.dns import HostNameCluster
+from harness.namespaces import enter_namespaces
+from harness.script import IS_CONTROL
 
 
 def main():
-    enter_namespaces()
-    with create_cluster(server_count=3) as cluster:
-        cluster.metadata_hosts = [
+    enter_namespaces("net", "mount")
+    with HostNameCluster(server_count=3) as cluster:
+        cluster.etcd_hosts = cluster.metadata_hosts = [
             f"192.0.2.{index + 1}" for index in range(3)
         ]  # Go uses no proxy for 127.0.0.0/8.
         for address in cluster.metadata_hosts:
@@ -21,13 +23,13 @@ def main():
         environment = {
             name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")
         }
-        cluster.bootstrap(lambda kind, index: {"env": environment})
+        cluster.bootstrap(env=environment)
         if not IS_CONTROL:
             environment["https_proxy"] = "http://127.0.0.1:3128"
         for index in range(3):
-            cluster.kill_process(f"etcd-{index}")
+            cluster.kill(f"etcd-{index}")
         for index in range(3):
-            cluster.start("etcd", index, env=environment)
+            cluster.start_daemon(f"etcd-{index}", env=environment)
         result = cluster.run("status", "--wait", 30, check=False)
         print(
             "expected: healthy within 30 s\ngot:",

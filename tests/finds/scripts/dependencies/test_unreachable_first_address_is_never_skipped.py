@@ -5,12 +5,14 @@ Expected: a client falls back to the second address. With --control the IPv6 add
 import subprocess
 import sys
 
-from host_support import IS_CONTROL, create_cluster, enter_namespaces
+from harness.dns import HostNameCluster
+from harness.namespaces import enter_namespaces
+from harness.script import IS_CONTROL
 
 
 def main():
-    enter_namespaces()
-    with create_cluster(uses_host_names=True, server_count=3) as cluster:
+    enter_namespaces("net", "mount")
+    with HostNameCluster(uses_host_names=True, server_count=3) as cluster:
         hosts = "127.0.0.1 localhost\n" + "".join(
             f"{ips[0]} {name}\n" for name, ips in cluster.records.items()
         )

@@ -6,16 +6,14 @@ import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import (
-    IS_CONTROL,
-    KIB,
-    MIB,
-    PROGRAM,
+from harness.build import PROGRAM
+from harness.script import IS_CONTROL, KIB, MIB, exit_with_comparison
+from harness.workloads import (
     compute_latency_s,
     compute_rate_mib_s,
     print_rates,
-    report_result,
-    start_cluster,
+    run_workload,
+    start_modelled_cluster,
 )
 
 import fairfs
@@ -62,7 +60,7 @@ def write_stored_files(cluster, file_count=96, file_size=16 * MIB):
 def check_command_beside_jobs(*arguments):
     """Start `fairfs ARGUMENTS` during JOBS (unless IS_CONTROL), and report whether it starves them."""
     processes = []
-    with start_cluster(8, bandwidth_mib_s=128, disk_size="1GiB") as cluster:
+    with start_modelled_cluster(8, bandwidth_mib_s=128, disk_size="1GiB") as cluster:
         write_stored_files(cluster)
 
         def start_command():
@@ -77,9 +75,9 @@ def check_command_beside_jobs(*arguments):
 
         if not IS_CONTROL:
             threading.Timer(COMMAND_DELAY_S, start_command).start()
-        threading.Timer(COMMAND_DELAY_S + 4, lambda: print(cluster.run_command("top"))).start()
+        threading.Timer(COMMAND_DELAY_S + 4, lambda: print(cluster.run("top").stdout)).start()
         try:
-            trace = cluster.run_workload(JOBS, DURATION_S)
+            trace = run_workload(cluster, JOBS, DURATION_S)
         finally:
             for process in processes:
                 process.kill()
@@ -94,7 +92,7 @@ def check_command_beside_jobs(*arguments):
         / baseline_rate
     )
     latency_s = compute_latency_s(trace["analysis"])
-    report_result(
+    exit_with_comparison(
         "the checkpoint keeps over half of its rate in every 10 s, and no 4 KiB read takes over 2 s",
         (
             f"checkpoint {fraction:.0%} of {baseline_rate:.0f} MiB/s, slowest write "

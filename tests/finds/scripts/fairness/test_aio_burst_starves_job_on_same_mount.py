@@ -8,7 +8,8 @@ import json
 import os
 import subprocess
 
-from harness import IS_CONTROL, MIB, report_result, start_cluster
+from harness.script import IS_CONTROL, MIB, exit_with_comparison
+from harness.workloads import start_modelled_cluster
 
 import fairfs
 
@@ -44,17 +45,17 @@ def start_fio(job, mount_point):
     )
 
 
-with start_cluster(4, bandwidth_mib_s=128) as cluster:
+with start_modelled_cluster(4, bandwidth_mib_s=128) as cluster:
     with fairfs.Client(cluster.config_path, job="setup") as client:
         for job, weight in WEIGHTS.items():
-            cluster.run_command("job", "set", job, "--weight", weight)
+            cluster.run("job", "set", job, "--weight", weight)
             with client.open(f"/{job}", "w") as file:
                 for offset in range(0, FILE_SIZE, 32 * MIB):
                     file.write_at(offset, os.urandom(32 * MIB))
-    flood_mount = cluster.create_mount("mount0")
+    flood_mount = cluster.mount("mount0")
     mount_points = {
         "flood": flood_mount,
-        "analysis": cluster.create_mount("mount1") if IS_CONTROL else flood_mount,
+        "analysis": cluster.mount("mount1") if IS_CONTROL else flood_mount,
     }
     processes = {job: start_fio(job, mount_points[job]) for job in WEIGHTS}
     try:
@@ -66,7 +67,7 @@ with start_cluster(4, bandwidth_mib_s=128) as cluster:
         for process in processes.values():
             process.kill()
 share = rates["analysis"] / sum(rates.values()) / (WEIGHTS["analysis"] / sum(WEIGHTS.values()))
-report_result(
+exit_with_comparison(
     "`analysis` gets at least 0.8 of its weighted share",
     f"{share:.2f} (analysis {rates['analysis']:.1f} MiB/s, flood {rates['flood']:.1f} MiB/s)",
     share < 0.8,

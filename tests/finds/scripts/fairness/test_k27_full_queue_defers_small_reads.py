@@ -6,7 +6,9 @@ fill the queue. With --control no disk is drained.
 import subprocess
 import threading
 
-from harness import IS_CONTROL, PROGRAM, compute_latency_s, print_rates, report_result, start_cluster
+from harness.build import PROGRAM
+from harness.script import IS_CONTROL, exit_with_comparison
+from harness.workloads import compute_latency_s, print_rates, run_workload, start_modelled_cluster
 from maintenance_scenario import write_stored_files
 
 DURATION_S = 10
@@ -24,7 +26,7 @@ JOBS = [
 ]
 
 processes = []
-with start_cluster(8, bandwidth_mib_s=128, disk_size="1GiB") as cluster:
+with start_modelled_cluster(8, bandwidth_mib_s=128, disk_size="1GiB") as cluster:
     write_stored_files(cluster)
     if not IS_CONTROL:
         threading.Timer(
@@ -36,13 +38,13 @@ with start_cluster(8, bandwidth_mib_s=128, disk_size="1GiB") as cluster:
             ),
         ).start()
     try:
-        trace = cluster.run_workload(JOBS, DURATION_S)
+        trace = run_workload(cluster, JOBS, DURATION_S)
     finally:
         for process in processes:
             process.kill()
             process.wait()
 print_rates(trace, DURATION_S, step_s=2)
 latency_s = compute_latency_s(trace["analysis"])
-report_result(
+exit_with_comparison(
     "every read takes milliseconds (under 0.25 s)", f"slowest read {latency_s:.3f} s", latency_s > 0.25
 )

@@ -17,7 +17,7 @@ import threading
 import time
 import traceback
 
-import library_client as binding
+from harness import library_client as binding
 
 UNIT = 65536
 HOT_OFFSETS = [0, 3 * UNIT, 1 << 20, (1 << 20) + 17 * UNIT, (1 << 20) + 33 * UNIT, (1 << 20) + 50 * UNIT]

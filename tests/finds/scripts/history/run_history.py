@@ -1,6 +1,7 @@
 """Records a history of two mounts and two library clients under random faults, and checks it."""
 import argparse
 import json
+import os
 import random
 import signal
 import subprocess
@@ -11,7 +12,8 @@ from pathlib import Path
 
 import history_checker
 import history_worker
-from namespace_cluster import Cluster, enter_private_namespaces
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
+from harness.script import START_TIME, log_event
 
 FAULT_NAMES = [
     "isolate_client",
@@ -54,14 +56,14 @@ FAULT_NAMES = [
 
 def start_worker(cluster, node, output_directory, *options):
     name = f"worker-{node}"
-    return cluster.start_process(
+    return cluster.start_on_node(
         name,
         node,
         sys.executable,
         Path(__file__).with_name("history_worker.py"),
         node,
         cluster.config_path,
-        cluster.mount_points.get(node, "-"),
+        cluster.directory / node if node in cluster.processes else "-",
         output_directory / f"{node}.jsonl",
         cluster.directory / "stop",
         *options,
@@ -118,25 +120,24 @@ class FaultInjector:
         event = {"name": name, "start": time.monotonic()}
         if name == "erase_disk":
             with self.erase_lock:
-                if cluster.wait_until_healthy(20):
+                if cluster.poll_problems(20):
                     return
                 server = generator.choice(cluster.storage_nodes)
                 event |= {"nodes": [server], "start": time.monotonic()}
-                cluster.log_event(f"{name} {server}")
-                cluster.kill_processes(server)
-                (cluster.directory / f"{server}.disk").unlink()
-                cluster.start_daemon(server)
+                log_event(f"{name} {server}")
+                cluster.wipe(server)
+                cluster.start_daemons(server)
                 time.sleep(5)
         elif name in ("rebalance", "drain"):
             disk = generator.randrange(len(cluster.storage_nodes))
-            cluster.log_event(f"{name} (disk {disk})")
+            log_event(f"{name} (disk {disk})")
             command = ["rebalance", "--tolerance", "0.2"] if name == "rebalance" else ["disk", "drain", disk]
             event |= {
                 "nodes": [],
-                "result": cluster.run_command(*command, timeout_s=6 if name == "rebalance" else 0.7),
+                "result": cluster.try_run(*command, timeout_s=6 if name == "rebalance" else 0.7),
             }
             if name == "drain":
-                event["keep_result"] = cluster.run_command("disk", "keep", disk)
+                event["keep_result"] = cluster.try_run("disk", "keep", disk)
         elif name.startswith(("kill", "pause", "restart", "remount")):
             client, mount = generator.choice(["c2", "c3"]), generator.choice(["c0", "c1"])
             names = {
@@ -155,23 +156,23 @@ class FaultInjector:
                     return
                 self.busy_names |= set(names)
             event |= {"nodes": [entry.removeprefix("worker-") for entry in names], "start": time.monotonic()}
-            cluster.log_event(f"{name} {names} for {duration:.1f} s")
+            log_event(f"{name} {names} for {duration:.1f} s")
             if name == "remount":
-                event["result"] = cluster.run_command("remount", cluster.mount_points[mount])
+                event["result"] = cluster.try_run("remount", cluster.directory / mount)
             elif name.startswith("pause"):
                 for entry in names:
-                    cluster.signal_process(entry, signal.SIGSTOP)
+                    cluster.send_signal(signal.SIGSTOP, entry)
                 time.sleep(duration)
                 for entry in names:
-                    cluster.signal_process(entry, signal.SIGCONT)
+                    cluster.send_signal(signal.SIGCONT, entry)
             else:
-                cluster.kill_processes(*names)
+                cluster.kill(*names)
                 time.sleep(min(duration, 5) if name == "restart_cluster" else duration)
                 for entry in names:
                     if entry.startswith("worker"):
                         start_worker(cluster, client, self.arguments.output_directory)
                     else:
-                        cluster.start_daemon(entry)
+                        cluster.start_daemons(entry)
             self.busy_names -= set(names)
         else:
             sources, destinations = self.choose_links(name, generator)
@@ -185,7 +186,7 @@ class FaultInjector:
                 "direction": direction,
                 "start": time.monotonic(),
             }
-            cluster.log_event(
+            log_event(
                 f"{name} {sources} {direction} {action} for {duration:.1f} s"
                 + (f" to {destinations}" if len(destinations) < 5 else "")
             )
@@ -228,17 +229,11 @@ def main():
     disk_options = (
         ", model = { bandwidth_mib_s = 128, seek_ms = 2, flush_ms = 3 }" if arguments.disk_model else ""
     )
-    with Cluster(
-        arguments.storage_count,
-        4,
-        "384MiB",
-        arguments.racks,
-        disk_options,
-        keep_logs_in=output_directory / "logs",
-    ) as cluster:
-        (output_directory / "start_time").write_text(f"{cluster.start_time} {time.time() - time.monotonic()}")
-        history_worker.create_initial_files(cluster.add_mount("c0"))
-        cluster.add_mount("c1")
+    os.environ["FAIRFS_TEST_LOGS"] = str(output_directory / "logs")
+    with NamespaceCluster(arguments.storage_count, 4, "384MiB", arguments.racks, disk_options) as cluster:
+        (output_directory / "start_time").write_text(f"{START_TIME} {time.time() - time.monotonic()}")
+        history_worker.create_initial_files(cluster.start_mount("c0"))
+        cluster.start_mount("c1")
         for node in cluster.client_nodes:
             start_worker(cluster, node, output_directory)
         injector = FaultInjector(cluster, arguments)
@@ -250,14 +245,14 @@ def main():
         time.sleep(arguments.duration_s)
         for thread in threads:
             thread.join()
-        cluster.log_event("all faults have ended")
+        log_event("all faults have ended")
         problems += [
             f"{name} exited with {process.returncode}"
             for name, process in cluster.processes.items()
             if process.poll() is not None
         ]
-        problems += [f"90 s after the last fault: {problem}" for problem in cluster.wait_until_healthy(90)]
-        cluster.log_event("healthy" if not problems else str(problems))
+        problems += [f"90 s after the last fault: {problem}" for problem in cluster.poll_problems(90)]
+        log_event("healthy" if not problems else str(problems))
         time.sleep(3)
         (cluster.directory / "stop").touch()
         deadline = time.monotonic() + 60
@@ -266,16 +261,16 @@ def main():
                 cluster.processes[f"worker-{node}"].wait(max(1, deadline - time.monotonic()))
             except subprocess.TimeoutExpired:
                 problems.append(f"the worker of {node} did not finish in 60 s")
-        cluster.kill_processes(*cluster.daemon_nodes)
+        cluster.kill(*cluster.daemon_nodes)
         for node in cluster.daemon_nodes:
-            cluster.start_daemon(node)
-        problems += [f"after the final restart: {problem}" for problem in cluster.wait_until_healthy(60)]
+            cluster.start_daemons(node)
+        problems += [f"after the final restart: {problem}" for problem in cluster.poll_problems(60)]
         for node in ("c0", "c2"):
             try:
                 start_worker(cluster, node, output_directory, "--final").wait(90)
             except subprocess.TimeoutExpired:
                 problems.append(f"the final read of {node} did not finish in 90 s")
-        cluster.log_event(f"fsck: {cluster.run_command('fsck')}")
+        log_event(f"fsck: {cluster.try_run('fsck')}")
     print("cluster problems:", problems)
     return 1 if history_checker.print_report(output_directory) or problems else 0
 

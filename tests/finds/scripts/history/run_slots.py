@@ -10,26 +10,26 @@ import sys
 import time
 from pathlib import Path
 
-import namespace_cluster
-import tmpfs_cluster
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
+from harness.script import START_TIME, log_event
 
 
 def force_elections(cluster, deadline):
     while time.monotonic() < deadline:
         time.sleep(random.uniform(1.5, 2.5))
         leader = cluster.find_leader()
-        cluster.log_event(f"kill {leader}")
-        cluster.kill_processes(leader)
+        log_event(f"kill {leader}")
+        cluster.kill(leader)
         time.sleep(1)
-        cluster.start_daemon(leader)
+        cluster.start_daemons(leader)
 
 
 def run_slots(options, duration_s, mount_count=3, process_count=2, group_count=2, pause_s=0, faults=()):
     """Return the event lines. `options` are the last three arguments of growing_slots."""
-    with tmpfs_cluster.TmpfsCluster(3, mount_count, "1024MiB") as cluster:
+    with NamespaceCluster(3, mount_count, "1024MiB", uses_tmpfs=True) as cluster:
         program, slot_size = cluster.directory / "growing_slots", int(options[0])
         subprocess.run(["cc", "-O1", "-o", program, Path(__file__).with_name("growing_slots.c")], check=True)
-        roots, names = [cluster.add_mount(node) for node in cluster.client_nodes], []
+        roots, names = [cluster.start_mount(node) for node in cluster.client_nodes], []
         for group in range(group_count):
             (roots[0] / f"g{group}").mkdir()
             state_path = cluster.directory / f"state{group}"
@@ -38,7 +38,7 @@ def run_slots(options, duration_s, mount_count=3, process_count=2, group_count=2
                 for index in range(process_count):
                     names.append(f"g{group}-{node}-{index}")
                     command = [program, root / f"g{group}", state_path, duration_s, *options]
-                    cluster.start_process(names[-1], node, *command)
+                    cluster.start_on_node(names[-1], node, *command)
         deadline = time.monotonic() + duration_s
         if faults:
             settings = argparse.Namespace(
@@ -49,7 +49,7 @@ def run_slots(options, duration_s, mount_count=3, process_count=2, group_count=2
                 long_fraction=0.03,
                 faults=faults,
             )
-            print(f"start time: {cluster.start_time}")
+            print(f"start time: {START_TIME}")
             if faults == ["elections"]:
                 force_elections(cluster, deadline - 3)
             else:
@@ -57,13 +57,13 @@ def run_slots(options, duration_s, mount_count=3, process_count=2, group_count=2
         while pause_s and time.monotonic() + pause_s < deadline:
             time.sleep(1)
             node = random.choice(cluster.client_nodes)
-            cluster.signal_process(node, signal.SIGSTOP)
+            cluster.send_signal(signal.SIGSTOP, node)
             time.sleep(pause_s)
-            cluster.signal_process(node, signal.SIGCONT)
+            cluster.send_signal(signal.SIGCONT, node)
         lines = []
         for name in names:
             cluster.processes[name].wait(duration_s + 60)
-            log = (cluster.directory / "logs" / f"{name}.log").read_text()
+            log = cluster.read_log(name)
             lines += [f"{line} {name}" for line in log.splitlines()]
         for group in range(group_count):
             state = (cluster.directory / f"state{group}").read_bytes()
@@ -79,7 +79,7 @@ def run_slots(options, duration_s, mount_count=3, process_count=2, group_count=2
                             f" zeros={actual.count(0)}"
                         )
         for node in cluster.client_nodes:
-            log = (cluster.directory / "logs" / f"{node}.log").read_text()
+            log = cluster.read_log(node)
             lines += [f"LOG {node} {line}" for line in log.splitlines()]
     return lines
 
@@ -94,7 +94,7 @@ def print_events(lines):
 
 
 def main():
-    namespace_cluster.enter_private_namespaces()
+    enter_private_namespaces()
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("options", nargs=3)
     parser.add_argument("--duration-s", type=int, default=40)

@@ -8,8 +8,7 @@ import sys
 import threading
 import time
 
-from namespace_cluster import enter_private_namespaces
-from tmpfs_cluster import TmpfsCluster
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
 
 RECORD = b"0123456789abcde\n"
 GAP_SIZE = 4096
@@ -22,8 +21,8 @@ def append_records():
 
 
 enter_private_namespaces()
-with TmpfsCluster(3, 2, "128MiB") as cluster:
-    first_path, second_path = cluster.add_mount("c0") / "log", cluster.add_mount("c1") / "log"
+with NamespaceCluster(3, 2, "128MiB", uses_tmpfs=True) as cluster:
+    first_path, second_path = cluster.start_mount("c0") / "log", cluster.start_mount("c1") / "log"
     descriptor = os.open(second_path, os.O_RDWR | os.O_CREAT)
     is_stopped, changed_ranges = threading.Event(), []
     appender = threading.Thread(target=append_records)

@@ -9,18 +9,17 @@ import sys
 import threading
 import time
 
-from namespace_cluster import enter_private_namespaces
-from tmpfs_cluster import TmpfsCluster
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
 
 enter_private_namespaces()
-with TmpfsCluster(2, 1, "64MiB") as cluster:
-    path = cluster.add_mount("c0") / "log"
+with NamespaceCluster(2, 1, "64MiB", uses_tmpfs=True) as cluster:
+    path = cluster.start_mount("c0") / "log"
     writer = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
     reader = os.open(path, os.O_RDONLY)
     leader = cluster.find_leader()
     resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 40, resource.RLIM_INFINITY))  # Python ignores SIGXFSZ.
     if "--control" not in sys.argv:
-        threading.Timer(1, cluster.kill_processes, [leader]).start()
+        threading.Timer(1, cluster.kill, [leader]).start()
     outcomes, deadline = collections.Counter(), time.monotonic() + 8
     while time.monotonic() < deadline:
         try:

@@ -5,15 +5,15 @@ they do with --control, where the firewall blocks both directions. With --restar
 its port closed. With --reject the firewall sends resets.
 """
 import collections
-import os
 import re
 import subprocess
 import sys
 import threading
 import time
 
-from library_client import CREATE, READ, WRITE, Client, LibraryError
-from namespace_cluster import Cluster, enter_private_namespaces
+from harness.library_client import CREATE, READ, WRITE, Client, LibraryError
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
+from harness.script import log_event
 
 STORAGE_COUNT, FILE_COUNT, DURATION_S, DATA = 6, 12, 32, bytes(4 << 20)
 ACTION = "reject with tcp reset" if "--reject" in sys.argv else "drop"
@@ -25,7 +25,7 @@ def find_server(cluster, disk):
     return next(
         node
         for node in cluster.storage_nodes
-        if re.search(pattern, (cluster.directory / "logs" / f"{node}.log").read_text())
+        if re.search(pattern, cluster.read_log(node))
     )
 
 
@@ -49,7 +49,7 @@ def use_file(client, file, index, outcomes):
 
 def main():
     enter_private_namespaces()
-    with Cluster(STORAGE_COUNT, client_count=1, keep_logs_in=os.environ.get("LOGS")) as cluster:
+    with NamespaceCluster(STORAGE_COUNT, client_count=1) as cluster:
         with cluster.use_network_of("c0"):
             client = Client(cluster.config_path)
         files = [client.open_file(f"/file-{index}", READ | WRITE | CREATE) for index in range(FILE_COUNT)]
@@ -57,11 +57,11 @@ def main():
             file.write_at(0, DATA)
         node = find_server(cluster, 0)
         if "--restart" in sys.argv:
-            cluster.kill_processes(node)
+            cluster.kill(node)
         rules = f"table ip firewall {{\nchain input {{\ntype filter hook input priority 0;\n{RULE}\n}}\n}}\n"
         subprocess.run(cluster.build_command(node, "nft", "-f", "-"), input=rules, text=True, check=True)
-        cluster.start_daemon(node)
-        cluster.log_event(f"the firewall of {node} (disk 0) has the rule: {RULE}")
+        cluster.start_daemons(node)
+        log_event(f"the firewall of {node} (disk 0) has the rule: {RULE}")
         outcomes = []
         threads = [
             threading.Thread(target=use_file, args=[client, file, index, outcomes])
@@ -73,8 +73,8 @@ def main():
             thread.join()
         log = "".join(path.read_text() for path in (cluster.directory / "logs").glob("m*.log"))
         suspended_disks = re.findall(r"suspending disk (\d+)", log)
-        cluster.log_event(f"expected no timeout of 10 s, got {sorted(collections.Counter(outcomes).items())}")
-        cluster.log_event(f"expected no suspension except of disk 0, got {suspended_disks}")
+        log_event(f"expected no timeout of 10 s, got {sorted(collections.Counter(outcomes).items())}")
+        log_event(f"expected no suspension except of disk 0, got {suspended_disks}")
         print(*(problem[:150] for problem in cluster.get_status()["problems"]), sep="\n")
     return int(any(outcome.endswith("timed out") for outcome in outcomes))
 

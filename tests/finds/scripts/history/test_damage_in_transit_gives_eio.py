@@ -8,15 +8,15 @@ import os
 import subprocess
 import sys
 
-from library_client import CREATE, READ, WRITE, Client, LibraryError
-from namespace_cluster import Cluster, enter_private_namespaces
+from harness.library_client import CREATE, READ, WRITE, Client, LibraryError
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
 
 ACTION = "drop" if "--control" in sys.argv else "@th,1920,8 set 0x5a"
 
 
 def main():
     enter_private_namespaces()
-    with Cluster(storage_count=3, client_count=1) as cluster:
+    with NamespaceCluster(storage_count=3, client_count=1) as cluster:
         with cluster.use_network_of("c0"):
             client = Client(cluster.config_path)
         data = os.urandom(1000000)
@@ -25,7 +25,7 @@ def main():
             file.write_at(0, data)
         rules = (
             "table ip damage {\nchain input {\ntype filter hook input priority 0;\n"
-            f"ip saddr {cluster.addresses['s0']} meta length > 1000 numgen random mod 100 < 5 {ACTION}"
+            f"ip saddr {cluster.addresses['storage-0']} meta length > 1000 numgen random mod 100 < 5 {ACTION}"
             "\n}\n}\n"
         )
         subprocess.run(cluster.build_command("c0", "nft", "-f", "-"), input=rules, text=True, check=True)
@@ -39,7 +39,7 @@ def main():
         print(f"expected only correct data or retryable errors; got {dict(outcomes)}")
         has_failed = any(outcome.startswith(("permanent", "wrong")) for outcome in outcomes)
         if has_failed:
-            print(last_error, "\nfsck:", cluster.run_command("fsck"))
+            print(last_error, "\nfsck:", cluster.try_run("fsck"))
     return int(has_failed)
 
 

@@ -10,9 +10,8 @@ import sys
 import threading
 import time
 
-import library_client as binding
-from namespace_cluster import enter_private_namespaces
-from tmpfs_cluster import TmpfsCluster
+from harness import library_client as binding
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
 
 IS_HEADER = "--header" in sys.argv
 WRITE_SIZE, WRITE_COUNT = (1 << 19, 2) if IS_HEADER else (4 << 20, 10)
@@ -80,10 +79,10 @@ def run_round(open_file, path):
 def main():
     enter_private_namespaces()
     disk_options = ", model = { bandwidth_mib_s = 128, seek_ms = 4.5, flush_ms = 1 }"
-    with TmpfsCluster(4, 3, disk_options=disk_options) as cluster:
-        assert cluster.run_command("layout", "set", "/", "--stripe-unit", "64KiB")[0] == 0
+    with NamespaceCluster(4, 3, disk_options=disk_options, uses_tmpfs=True) as cluster:
+        assert cluster.try_run("layout", "set", "/", "--stripe-unit", "64KiB")[0] == 0
         is_library = "--library" in sys.argv
-        clients = [binding.Client(cluster.config_path) if is_library else cluster.add_mount(node)
+        clients = [binding.Client(cluster.config_path) if is_library else cluster.start_mount(node)
                    for node in cluster.client_nodes]
 
         def open_file(index, path, flags):
@@ -94,7 +93,7 @@ def main():
             while time.monotonic() < deadline:
                 server = random.choice(cluster.storage_nodes)
                 for signal_number in (signal.SIGSTOP, signal.SIGCONT):
-                    cluster.signal_process(server, signal_number)
+                    cluster.send_signal(signal_number, server)
                     time.sleep(0.3)
 
         results, deadline = [], time.monotonic() + 30
@@ -102,7 +101,7 @@ def main():
             threading.Thread(target=pause_servers).start()
         while time.monotonic() < deadline:
             results.append(run_round(open_file, f"/output{len(results)}"))
-            cluster.run_command("rm", f"/output{len(results) - 1}")
+            cluster.try_run("rm", f"/output{len(results) - 1}")
     print("expected: no zeros, because only b'x' is written, sequentially")
     print(f"got: zeros in {sum(map(bool, results))} of {len(results)} files: {sum(results, [])[:5]}")
     return int(any(results))

@@ -6,20 +6,20 @@ storage server, and resigns.
 import sys
 import time
 
-import library_client
-from namespace_cluster import Cluster, enter_private_namespaces
+from harness import library_client
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
 
 TIMEOUT_S = 45
 
 
 def main():
     enter_private_namespaces()
-    with Cluster(storage_count=5, client_count=1) as cluster:
+    with NamespaceCluster(storage_count=5, client_count=1) as cluster:
         with cluster.use_network_of("c0"):
             client = library_client.Client(cluster.config_path)
         client.make_directory("/before")
         leader = cluster.find_leader()
-        reachable_nodes = cluster.etcd_nodes + ([] if "--control" in sys.argv else ["s0"])
+        reachable_nodes = cluster.etcd_nodes + ([] if "--control" in sys.argv else ["storage-0"])
         cluster.cut_links([leader], [node for node in cluster.nodes if node not in reachable_nodes])
         start_time = time.monotonic()
         try:
@@ -31,7 +31,7 @@ def main():
             f"leader {leader} reaches {reachable_nodes}; expected mkdir to succeed within {TIMEOUT_S} s, got "
             f"{result} after {time.monotonic() - start_time:.1f} s"
         )
-        print("resignations:", (cluster.directory / "logs" / f"{leader}.log").read_text().count("resigns"))
+        print("resignations:", cluster.read_log(leader).count("resigns"))
     return 0 if result == "success" else 1
 
 

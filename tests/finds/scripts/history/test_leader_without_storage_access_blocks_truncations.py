@@ -9,8 +9,8 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from library_client import CREATE, READ, WRITE, Client, LibraryError
-from namespace_cluster import Cluster, enter_private_namespaces
+from harness.library_client import CREATE, READ, WRITE, Client, LibraryError
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
 
 TIMEOUT_MS = 25000
 
@@ -34,7 +34,7 @@ def has_truncation_failed(file):
 
 def main():
     enter_private_namespaces()
-    with Cluster(storage_count=4, client_count=1) as cluster:
+    with NamespaceCluster(storage_count=4, client_count=1) as cluster:
         with cluster.use_network_of("c0"):
             client = Client(cluster.config_path)
         files = [client.open_file(f"/file-{index}", READ | WRITE | CREATE) for index in range(12)]
@@ -46,7 +46,7 @@ def main():
             add_rule(cluster, cluster.find_leader(), "input", f"ip saddr {sources} drop")
         elif "--two-servers" in sys.argv:
             sources = format_addresses(cluster, cluster.metadata_nodes)
-            for node in ("s0", "s1"):
+            for node in ("storage-0", "storage-1"):
                 add_rule(cluster, node, "input", f"ip saddr {sources} tcp dport 7100 drop")
         else:
             add_rule(cluster, cluster.find_leader(), "output", "tcp dport 7100 drop")
@@ -54,7 +54,7 @@ def main():
         with ThreadPoolExecutor(len(files)) as executor:
             failure_count = sum(executor.map(has_truncation_failed, files))
         print(f"expected no timeout of {TIMEOUT_MS} ms, got {failure_count} of {len(files)} truncations")
-        print(cluster.run_command("status")[1])
+        print(cluster.try_run("status")[1])
     return int(failure_count > 0)
 
 

@@ -7,8 +7,9 @@ import subprocess
 import sys
 import time
 
-from library_client import CREATE, READ, WRITE, Client, LibraryError
-from namespace_cluster import Cluster, enter_private_namespaces
+from harness.library_client import CREATE, READ, WRITE, Client, LibraryError
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
+from harness.script import log_event
 
 RULE = "drop" if "--control" in sys.argv else "tcp dport 7100 drop"
 
@@ -18,14 +19,14 @@ def report_call(cluster, description, function, *arguments, timeout_ms):
     try:
         function(*arguments, timeout_ms=timeout_ms)
     except LibraryError as error:
-        cluster.log_event(f"{description}: expected success, got {error}")
+        log_event(f"{description}: expected success, got {error}")
         return True
     return False
 
 
 def main():
     enter_private_namespaces()
-    with Cluster(storage_count=4, client_count=1) as cluster:
+    with NamespaceCluster(storage_count=4, client_count=1) as cluster:
         with cluster.use_network_of("c0"):
             client, reader = Client(cluster.config_path), Client(cluster.config_path)
         files = [client.open_file(f"/file-{index}", READ | WRITE | CREATE) for index in range(12)]
@@ -37,7 +38,9 @@ def main():
             "table ip firewall {\nchain input {\ntype filter hook input priority 0;\n"
             f"ip saddr {{ {addresses} }} {RULE}\n}}\n}}\n"
         )
-        subprocess.run(cluster.build_command("s0", "nft", "-f", "-"), input=rules, text=True, check=True)
+        subprocess.run(
+            cluster.build_command("storage-0", "nft", "-f", "-"), input=rules, text=True, check=True
+        )
         time.sleep(1)
         for index, file in enumerate(files):
             if report_call(cluster, f"truncation of file-{index}", file.set_size, 100, timeout_ms=25000):
@@ -49,7 +52,7 @@ def main():
                     READ,
                     timeout_ms=5000,
                 )
-                print(cluster.run_command("status")[1])
+                print(cluster.try_run("status")[1])
                 return 1
         print(f"all {len(files)} truncations completed")
     return 0

@@ -7,8 +7,7 @@ import os
 import sys
 import time
 
-from namespace_cluster import enter_private_namespaces
-from tmpfs_cluster import TmpfsCluster
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
 
 ROUND_COUNT, ATTEMPT_COUNT = 5, 3
 
@@ -36,8 +35,8 @@ def run_round(local, remote):
 
 def main():
     enter_private_namespaces()
-    with TmpfsCluster(2, 2) as cluster:
-        local, remote = cluster.add_mount("c0"), cluster.add_mount("c1")
+    with NamespaceCluster(2, 2, uses_tmpfs=True) as cluster:
+        local, remote = cluster.start_mount("c0"), cluster.start_mount("c1")
         results = [run_round(local / str(index), remote / str(index)) for index in range(ROUND_COUNT)]
     print(f"expected: each of {ROUND_COUNT} calls succeeds at once")
     print(f"got: {[len(errors) for errors in results]} failed attempts, with {set(sum(results, []))}")

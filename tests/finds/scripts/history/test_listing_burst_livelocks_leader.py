@@ -10,8 +10,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from library_client import CREATE, WRITE, Client, LibraryError
-from namespace_cluster import BUILD_DIRECTORY, Cluster, enter_private_namespaces
+from harness.build import BUILD_DIRECTORY, SOURCE_DIRECTORY
+from harness.library_client import CREATE, WRITE, Client, LibraryError
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
 
 NODE_COUNT, FILE_COUNT, TIMEOUT_S = 20, 2000, int(os.environ.get("TIMEOUT_S", 45))
 THREAD_COUNT, LISTINGS_PER_THREAD = (10, 10) if "--control" in sys.argv else (100, 1)
@@ -24,7 +25,7 @@ def get_cpu_time_s(process):
 
 def main():
     enter_private_namespaces()
-    with Cluster(storage_count=2, client_count=1, keep_logs_in=os.environ.get("LOGS")) as cluster:
+    with NamespaceCluster(storage_count=2, client_count=1) as cluster:
         program, output_path = cluster.directory / "list_directory", cluster.directory / "listings"
         subprocess.run(
             [
@@ -33,7 +34,7 @@ def main():
                 "-o",
                 program,
                 Path(__file__).with_name("list_directory.c"),
-                f"-I{os.environ['FAIRFS_SOURCE']}/include",
+                f"-I{SOURCE_DIRECTORY}/include",
                 f"-L{BUILD_DIRECTORY}/lib",
                 f"-Wl,-rpath,{BUILD_DIRECTORY}/lib",
                 "-lfairfs",
@@ -77,7 +78,7 @@ def main():
                 print(f"{elapsed_s:.0f} s: {completed_count} listings; a stat by the same job: {outcome}")
                 print(
                     "  another job's ls:",
-                    cluster.run_command("ls", "/", "--job", "other"),
+                    cluster.try_run("ls", "/", "--job", "other"),
                     "problems:",
                     cluster.get_status()["problems"],
                 )

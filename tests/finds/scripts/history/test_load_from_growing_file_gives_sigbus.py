@@ -6,11 +6,11 @@ slots through a shared mapping. With --control they read with pread. This is a r
 import sys
 
 import run_slots
-import namespace_cluster
+from harness.namespace_cluster import enter_private_namespaces
 
 
 def main():
-    namespace_cluster.enter_private_namespaces()
+    enter_private_namespaces()
     is_control = "--control" in sys.argv
     print("expected: no SIGBUS, no error, and no call of over 2 s")
     lines = run_slots.run_slots(["100", "w", "r" if is_control else "l"], 90, 3, 6, 2)

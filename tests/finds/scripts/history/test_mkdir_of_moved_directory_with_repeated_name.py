@@ -8,8 +8,7 @@ import os
 import sys
 import threading
 
-from namespace_cluster import enter_private_namespaces
-from tmpfs_cluster import TmpfsCluster
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
 
 ROUND_COUNT = 100
 
@@ -26,8 +25,8 @@ def rename_unrelated_file(root, stop_event):
 def main():
     enter_private_namespaces()
     error_counts, stop_event = collections.Counter(), threading.Event()
-    with TmpfsCluster(2, 2) as cluster:
-        local, remote = cluster.add_mount("c0"), cluster.add_mount("c1")
+    with NamespaceCluster(2, 2, uses_tmpfs=True) as cluster:
+        local, remote = cluster.start_mount("c0"), cluster.start_mount("c1")
         thread = threading.Thread(target=rename_unrelated_file, args=[local, stop_event], daemon=True)
         thread.start()
         for index in range(ROUND_COUNT):

@@ -7,10 +7,9 @@ import subprocess
 import sys
 import time
 
-from namespace_cluster import enter_private_namespaces
-from tmpfs_cluster import TmpfsCluster
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
+from harness.script import IS_CONTROL
 
-IS_CONTROL = "--control" in sys.argv
 enter_private_namespaces()
 HOLDER = """
 import fcntl, mmap, os, sys
@@ -21,8 +20,8 @@ mapping = mmap.mmap(descriptor, 4096, prot=mmap.PROT_READ)
 print(mapping[0], flush=True)
 sys.stdin.read()
 """
-with TmpfsCluster(3, 2, "128MiB") as cluster:
-    first, second = cluster.add_mount("c0"), cluster.add_mount("c1")
+with NamespaceCluster(3, 2, "128MiB", uses_tmpfs=True) as cluster:
+    first, second = cluster.start_mount("c0"), cluster.start_mount("c1")
     stale_count = 0
     for index in range(4):
         path, other_path = first / f"file{index}", second / f"file{index}"

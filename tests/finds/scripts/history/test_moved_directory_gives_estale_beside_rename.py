@@ -13,8 +13,7 @@ import sys
 import threading
 import time
 
-from namespace_cluster import enter_private_namespaces
-from tmpfs_cluster import TmpfsCluster
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
 
 PR_SET_DUMPABLE, PR_CAPBSET_DROP, CAP_SYS_PTRACE = 4, 24, 19
 CALLS = {
@@ -42,8 +41,8 @@ def main():
         ctypes.CDLL(None).prctl(PR_CAPBSET_DROP, CAP_SYS_PTRACE, 0, 0, 0)
         ctypes.CDLL(None).prctl(PR_SET_DUMPABLE, 0, 0, 0, 0)
     failures, totals, stop_event = collections.Counter(), collections.Counter(), threading.Event()
-    with TmpfsCluster(3, 2) as cluster:
-        local, remote = cluster.add_mount("c0"), cluster.add_mount("c1")
+    with NamespaceCluster(3, 2, uses_tmpfs=True) as cluster:
+        local, remote = cluster.start_mount("c0"), cluster.start_mount("c1")
         for name in ("x", "y", "running", "done"):
             (local / name).mkdir()
         thread = threading.Thread(target=rename_unrelated_file, args=[local, stop_event], daemon=True)
@@ -61,8 +60,8 @@ def main():
                         time.sleep(1.2)
                         os.listdir(local / "done")
                     for node in cluster.metadata_nodes if "--outage" in sys.argv else []:
-                        cluster.signal_process(node, signal.SIGSTOP)
-                        threading.Timer(4, cluster.signal_process, [node, signal.SIGCONT]).start()
+                        cluster.send_signal(signal.SIGSTOP, node)
+                        threading.Timer(4, cluster.send_signal, [signal.SIGCONT, node]).start()
                     time.sleep(0.03)
                     totals[method, case] += 1
                     try:

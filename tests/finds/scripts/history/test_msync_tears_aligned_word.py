@@ -13,21 +13,21 @@ import threading
 import time
 
 import history_worker
-import library_client
-from namespace_cluster import Cluster, enter_private_namespaces
+from harness import library_client
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
 
 
 def main():
     enter_private_namespaces()
     values = (0x0101, 0x0202) if "--control" in sys.argv else (0x0100000001, 0x0200000002)
-    with Cluster(storage_count=2, client_count=2) as cluster:
-        history_worker.MOUNT_POINT = str(cluster.add_mount("c0"))
+    with NamespaceCluster(storage_count=2, client_count=2) as cluster:
+        history_worker.MOUNT_POINT = str(cluster.start_mount("c0"))
         writer = history_worker.MountFile(
             "/file", library_client.READ | library_client.WRITE | library_client.CREATE
         )
         writer.write_at(0, struct.pack("<Q4088x", values[0]))
         address = writer.map_file(4096, protection=3)
-        reader_path = cluster.add_mount("c1") / "file"
+        reader_path = cluster.start_mount("c1") / "file"
         cluster.cut_links(["c0"], cluster.storage_nodes, "lossy", is_two_way=False)
         value_counts, deadline = collections.Counter(), time.monotonic() + 30
 

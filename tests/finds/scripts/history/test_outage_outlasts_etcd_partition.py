@@ -5,8 +5,8 @@ With --control the partition resets connections instead of dropping packets.
 import sys
 import time
 
-import library_client
-from namespace_cluster import Cluster, enter_private_namespaces
+from harness import library_client
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
 
 PARTITION_S = 56
 MAX_RECOVERY_S = 10
@@ -14,7 +14,7 @@ MAX_RECOVERY_S = 10
 
 def main():
     enter_private_namespaces()
-    with Cluster(storage_count=2, client_count=1) as cluster:
+    with NamespaceCluster(storage_count=2, client_count=1) as cluster:
         client = library_client.Client(cluster.config_path)
         client.make_directory("/before")
         cluster.cut_links(

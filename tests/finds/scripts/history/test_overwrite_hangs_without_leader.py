@@ -11,8 +11,8 @@ import threading
 import time
 
 import history_worker
-import library_client
-from namespace_cluster import Cluster, enter_private_namespaces
+from harness import library_client
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
 
 OUTAGE_S = 25
 MAX_WRITE_S = 5
@@ -20,12 +20,12 @@ MAX_WRITE_S = 5
 
 def main():
     enter_private_namespaces()
-    with Cluster(storage_count=3, client_count=2) as cluster:
-        mount_point = cluster.add_mount("c0")
+    with NamespaceCluster(storage_count=3, client_count=2) as cluster:
+        mount_point = cluster.start_mount("c0")
         history_worker.MOUNT_POINT = str(mount_point)
         (mount_point / "file").write_bytes(bytes(65536))
         writer = os.open(mount_point / "file", os.O_WRONLY)
-        other_writer = os.open(cluster.add_mount("c1") / "file", os.O_WRONLY)
+        other_writer = os.open(cluster.start_mount("c1") / "file", os.O_WRONLY)
         reader = history_worker.MountFile("/file", library_client.READ)
         reader.map_file(65536)
         reader.read_mapping(0, 8)
@@ -46,10 +46,10 @@ def main():
         for thread in threads:
             thread.start()
         for node in cluster.metadata_nodes:
-            cluster.signal_process(node, signal.SIGSTOP)
+            cluster.send_signal(signal.SIGSTOP, node)
         time.sleep(OUTAGE_S)
         for node in cluster.metadata_nodes:
-            cluster.signal_process(node, signal.SIGCONT)
+            cluster.send_signal(signal.SIGCONT, node)
         for thread in threads:
             thread.join(30)
         reader.close()

@@ -12,8 +12,9 @@ import sys
 import threading
 import time
 
-from library_client import CREATE, READ, WRITE, Client, LibraryError
-from namespace_cluster import Cluster, enter_private_namespaces
+from harness.library_client import CREATE, READ, WRITE, Client, LibraryError
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
+from harness.script import log_event
 
 FILE_SIZE, UNIT_SIZE, WRITER_COUNT, TIMEOUT_S, RESTART_COUNT = 1 << 20, 128 << 10, 30, 30, 5
 DISK_OPTIONS = ", model = { bandwidth_mib_s = 128, seek_ms = 2, flush_ms = 3 }"
@@ -55,24 +56,24 @@ def list_problems(cluster):
 
 def restart_servers(cluster, completion_times):
     """Return the problems that remain TIMEOUT_S after the last server has started."""
-    cluster.kill_processes(*cluster.storage_nodes)
+    cluster.kill(*cluster.storage_nodes)
     for node in cluster.storage_nodes:
-        time.sleep(0 if node == "s0" else 2.5)
-        cluster.start_daemon(node)
-    cluster.log_event("all storage servers have restarted")
+        time.sleep(0 if node == "storage-0" else 2.5)
+        cluster.start_daemons(node)
+    log_event("all storage servers have restarted")
     deadline = time.monotonic() + TIMEOUT_S
     while True:
         time.sleep(4)
         problems = list_problems(cluster)
         stalled_count = sum(time.monotonic() - entry > 3 for entry in completion_times)
-        cluster.log_event(f"{stalled_count} of {WRITER_COUNT} writers are stalled; problems: {problems}")
+        log_event(f"{stalled_count} of {WRITER_COUNT} writers are stalled; problems: {problems}")
         if not problems or time.monotonic() > deadline:
             return problems
 
 
 def main():
     enter_private_namespaces()
-    with Cluster(3, 1, "448MiB", disk_options=DISK_OPTIONS, keep_logs_in=os.environ.get("LOGS")) as cluster:
+    with NamespaceCluster(3, 1, "448MiB", disk_options=DISK_OPTIONS) as cluster:
         with cluster.use_network_of("c0"):
             client = Client(cluster.config_path)
         files = fill_disks(client)
@@ -80,7 +81,7 @@ def main():
             for index in range(len(files) * 4 // 5, len(files)):
                 files.pop().close()
                 client.unlink_path(f"/file-{index}")
-        cluster.log_event(f"{len(files)} files; {cluster.get_status()['problems']}")
+        log_event(f"{len(files)} files; {cluster.get_status()['problems']}")
         stop_event, completion_times = threading.Event(), [0] * WRITER_COUNT
         for index, file in enumerate(random.sample(files, WRITER_COUNT)):
             threading.Thread(
@@ -92,7 +93,7 @@ def main():
                 break
         stop_event.set()
         time.sleep(5)
-        cluster.log_event(f"5 s after the writers have stopped: {list_problems(cluster)}")
+        log_event(f"5 s after the writers have stopped: {list_problems(cluster)}")
         print("write errors:", dict(error_counts))
     return int(bool(problems))
 

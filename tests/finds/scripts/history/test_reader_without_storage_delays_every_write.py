@@ -8,18 +8,18 @@ import threading
 import time
 
 import history_worker
-import library_client
-from namespace_cluster import Cluster, enter_private_namespaces
+from harness import library_client
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
 
 PARTITION_S = 25
 
 
 def main():
     enter_private_namespaces()
-    with Cluster(storage_count=3, client_count=2) as cluster:
-        writer = os.open(cluster.add_mount("c0") / "file", os.O_WRONLY | os.O_CREAT)
+    with NamespaceCluster(storage_count=3, client_count=2) as cluster:
+        writer = os.open(cluster.start_mount("c0") / "file", os.O_WRONLY | os.O_CREAT)
         os.pwrite(writer, bytes(4096), 0)
-        history_worker.MOUNT_POINT = str(cluster.add_mount("c1"))
+        history_worker.MOUNT_POINT = str(cluster.start_mount("c1"))
         reader = history_worker.MountFile("/file", library_client.READ)
         reader.map_file(4096)
         stop_event = threading.Event()

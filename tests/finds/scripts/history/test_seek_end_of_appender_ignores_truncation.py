@@ -9,8 +9,8 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from namespace_cluster import enter_private_namespaces
-from tmpfs_cluster import TmpfsCluster
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
+from harness.script import START_TIME
 
 
 def run_case(index):
@@ -30,7 +30,7 @@ def run_case(index):
         time.sleep(random.choice([0, 0.06]))
         if (size := os.lseek(appender, 0, os.SEEK_END)) != 13229:
             wrong.append(
-                (size, os.lseek(appender, 0, os.SEEK_END), round(time.monotonic() - cluster.start_time, 1))
+                (size, os.lseek(appender, 0, os.SEEK_END), round(time.monotonic() - START_TIME, 1))
             )
         os.close(appender)
         case_times.append(time.monotonic())
@@ -39,8 +39,8 @@ def run_case(index):
 
 
 enter_private_namespaces()
-with TmpfsCluster(2, 2, "128MiB") as cluster:
-    first_mount, second_mount, case_times = cluster.add_mount("c0"), cluster.add_mount("c1"), []
+with NamespaceCluster(2, 2, "128MiB", uses_tmpfs=True) as cluster:
+    first_mount, second_mount, case_times = cluster.start_mount("c0"), cluster.start_mount("c1"), []
     for index in range(60):
         (second_mount / f"log{index}").write_bytes(b"a")
     deadline = time.monotonic() + 15

@@ -11,9 +11,10 @@ import threading
 import time
 
 import history_worker
-import library_client
+from harness import library_client
 from history_worker import get_stream_bytes
-from namespace_cluster import Cluster, enter_private_namespaces
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
+from harness.script import log_event
 
 FILE_COUNT = 24
 DURATION_S = 90
@@ -22,8 +23,8 @@ DURATION_S = 90
 def main():
     enter_private_namespaces()
     mismatches, read_counts = [], [0] * FILE_COUNT
-    with Cluster(storage_count=3, client_count=2, disk_size="512MiB") as cluster:
-        writer_mount, history_worker.MOUNT_POINT = cluster.add_mount("c0"), str(cluster.add_mount("c1"))
+    with NamespaceCluster(storage_count=3, client_count=2, disk_size="512MiB") as cluster:
+        writer_mount, history_worker.MOUNT_POINT = cluster.start_mount("c0"), str(cluster.start_mount("c1"))
         writers = [
             os.open(writer_mount / f"file{index}", os.O_WRONLY | os.O_CREAT) for index in range(FILE_COUNT)
         ]
@@ -53,7 +54,7 @@ def main():
                         f"{data.count(0)} zeros from offset {position + data.find(0)} in a read of "
                         f"{len(data)} bytes at {position} that took {time.monotonic() - start_time:.1f} s"
                     )
-                    cluster.log_event(mismatches[-1])
+                    log_event(mismatches[-1])
                 position += len(data)
 
         threads = [threading.Thread(target=write_stream, args=[descriptor]) for descriptor in writers]

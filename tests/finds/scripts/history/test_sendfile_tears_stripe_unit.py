@@ -8,17 +8,17 @@ import threading
 import time
 
 import history_worker
-import library_client
+from harness import library_client
 from history_worker import UNIT, decode_value, encode_value
-from namespace_cluster import Cluster, enter_private_namespaces
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
 
 
 def main():
     enter_private_namespaces()
-    with Cluster(storage_count=2, client_count=2) as cluster:
-        writer = os.open(cluster.add_mount("c0") / "file", os.O_WRONLY | os.O_CREAT)
+    with NamespaceCluster(storage_count=2, client_count=2) as cluster:
+        writer = os.open(cluster.start_mount("c0") / "file", os.O_WRONLY | os.O_CREAT)
         os.pwrite(writer, encode_value(1, 2 * UNIT), 0)
-        history_worker.MOUNT_POINT = str(cluster.add_mount("c1"))
+        history_worker.MOUNT_POINT = str(cluster.start_mount("c1"))
         deadline = time.monotonic() + 25
 
         results = []

@@ -7,16 +7,17 @@ import sys
 import threading
 import time
 
-import library_client
-from namespace_cluster import Cluster, enter_private_namespaces, wait_until
+from harness import library_client
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
+from harness.waiting import poll_until
 
 OLD_SIZE, NEW_SIZE = 1000, 2000
 
 
 def main():
     enter_private_namespaces()
-    with Cluster(storage_count=3, client_count=2) as cluster:
-        path = cluster.add_mount("c0") / "file"
+    with NamespaceCluster(storage_count=3, client_count=2) as cluster:
+        path = cluster.start_mount("c0") / "file"
         with cluster.use_network_of("c1"):
             client = library_client.Client(cluster.config_path)
         writer = os.open(path, os.O_RDWR | os.O_CREAT)
@@ -31,7 +32,7 @@ def main():
         timer.start()
         if "--control" in sys.argv:
             time.sleep(0.5)
-        if not wait_until(lambda: client.get_attributes("/file").size == NEW_SIZE, 10, 0.01):
+        if not poll_until(lambda: client.get_attributes("/file").size == NEW_SIZE, 10, 0.01):
             raise RuntimeError(f"the other client has not seen size {NEW_SIZE} in 10 s")
         sizes = {"fstat": os.fstat(reader).st_size, "stat": path.stat().st_size}
         sizes["read"] = len(os.pread(reader, 4096, 0))

@@ -8,15 +8,15 @@ import sys
 import threading
 import time
 
-import library_client
-from namespace_cluster import Cluster, enter_private_namespaces
+from harness import library_client
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
 
 
 def main():
     enter_private_namespaces()
     inversion_counts = []
-    with Cluster(storage_count=2, client_count=2) as cluster:
-        first_mount, holder_mount = cluster.add_mount("c0"), cluster.add_mount("c1")
+    with NamespaceCluster(storage_count=2, client_count=2) as cluster:
+        first_mount, holder_mount = cluster.start_mount("c0"), cluster.start_mount("c1")
         client = library_client.Client(cluster.config_path)
         for index in range(3):
             descriptor = os.open(first_mount / f"file{index}", os.O_RDWR | os.O_CREAT)

@@ -8,8 +8,9 @@ import sys
 import threading
 import time
 
-from library_client import CREATE, WRITE, Client, LibraryError
-from namespace_cluster import Cluster, enter_private_namespaces
+from harness.library_client import CREATE, WRITE, Client, LibraryError
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
+from harness.script import log_event
 
 LINK_MBIT_S, CALL_KIB = int(os.environ.get("LINK_MBIT_S", 100)), int(os.environ.get("CALL_KIB", 1024))
 RANK_COUNT = 8 if "--control" in sys.argv else int(os.environ.get("RANK_COUNT", 200))
@@ -32,7 +33,7 @@ def write_region(file, rank, outcomes):
 
 def main():
     enter_private_namespaces()
-    with Cluster(storage_count=int(os.environ.get("SERVERS", 8)), client_count=1) as cluster:
+    with NamespaceCluster(storage_count=int(os.environ.get("SERVERS", 8)), client_count=1) as cluster:
         subprocess.run(
             cluster.build_command(
                 "c0",
@@ -51,7 +52,7 @@ def main():
             time.sleep(10)
             sent_mib = get_sent_mib(cluster) - first_sent_mib
             written_mib = (outcomes.count("ok") - first_count) * len(DATA) >> 20
-            cluster.log_event(
+            log_event(
                 f"in 10 s, {sent_mib} MiB were sent and {written_mib} MiB acknowledged; "
                 f"problems: {cluster.get_status()['problems']}"
             )

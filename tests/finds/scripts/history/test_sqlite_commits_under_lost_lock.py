@@ -7,7 +7,7 @@ import sqlite3
 import sys
 import time
 
-from namespace_cluster import Cluster, enter_private_namespaces
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
 
 
 def connect_database(mount, timeout_s):
@@ -28,8 +28,8 @@ def main():
     enter_private_namespaces()
     partition_s = 8 if "--control" in sys.argv else 26
     committed_names = []
-    with Cluster(storage_count=3, client_count=2) as cluster:
-        mounts = [cluster.add_mount(node) for node in cluster.client_nodes]
+    with NamespaceCluster(storage_count=3, client_count=2) as cluster:
+        mounts = [cluster.start_mount(node) for node in cluster.client_nodes]
         first, second = connect_database(mounts[0], 5), connect_database(mounts[1], 1)
         first.execute("CREATE TABLE runs (name TEXT)")
         commit_row(first, "initial", committed_names)

@@ -9,8 +9,8 @@ import sys
 import threading
 import time
 
-from namespace_cluster import enter_private_namespaces
-from tmpfs_cluster import TmpfsCluster
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
+from harness.script import log_event
 
 DELAYS_S = [1.6, 1.4, 1.8, 1.5, 1.7, 1.3, 1.9, 2.0] * 2
 
@@ -55,15 +55,15 @@ def run_attempt(name, delay_s):
 
 
 enter_private_namespaces()
-with TmpfsCluster(3, 2, "64MiB") as cluster:
-    writer_mount, reader_mount = cluster.add_mount("c0"), cluster.add_mount("c1")
+with NamespaceCluster(3, 2, "64MiB", uses_tmpfs=True) as cluster:
+    writer_mount, reader_mount = cluster.start_mount("c0"), cluster.start_mount("c1")
     for number, delay_s in enumerate([0] * 8 if "--control" in sys.argv else DELAYS_S):
         stale_reads = run_attempt(f"file-{number}", delay_s)
-        cluster.log_event(
+        log_event(
             f"delay {delay_s} s: expected no stale read; got {len(stale_reads)}: {stale_reads[-1:]}"
         )
         if stale_reads:
             break
-        cluster.wait_until_healthy(30)
+        cluster.poll_problems(30)
         time.sleep(2)
 sys.exit(bool(stale_reads))

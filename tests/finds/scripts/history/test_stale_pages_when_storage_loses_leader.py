@@ -8,8 +8,8 @@ import sys
 import time
 
 import history_worker
-import library_client
-from namespace_cluster import Cluster, enter_private_namespaces
+from harness import library_client
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
 
 ROUND_COUNT = 3
 
@@ -17,8 +17,8 @@ ROUND_COUNT = 3
 def main():
     enter_private_namespaces()
     failed_round_count = 0
-    with Cluster(storage_count=4, client_count=2) as cluster:
-        writer_mount, history_worker.MOUNT_POINT = cluster.add_mount("c0"), str(cluster.add_mount("c1"))
+    with NamespaceCluster(storage_count=4, client_count=2) as cluster:
+        writer_mount, history_worker.MOUNT_POINT = cluster.start_mount("c0"), str(cluster.start_mount("c1"))
         for round_index in range(ROUND_COUNT):
             writer = os.open(writer_mount / f"file{round_index}", os.O_WRONLY | os.O_CREAT)
             os.pwrite(writer, b"%08d" % 0, 0)
@@ -50,7 +50,7 @@ def main():
             failed_round_count += bool(stale_times or short_times)
             reader.close()
             os.close(writer)
-            cluster.wait_until_healthy(30)
+            cluster.poll_problems(30)
     return 1 if failed_round_count else 0
 
 

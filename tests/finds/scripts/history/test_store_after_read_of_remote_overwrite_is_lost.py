@@ -9,16 +9,15 @@ import sys
 import threading
 import time
 
-import namespace_cluster
-import tmpfs_cluster
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
 
 ROUND_COUNT = 300
 
 
 def main():
-    namespace_cluster.enter_private_namespaces()
-    with tmpfs_cluster.TmpfsCluster(3, 2) as cluster:
-        paths = [cluster.add_mount(node) / "flag" for node in cluster.client_nodes]
+    enter_private_namespaces()
+    with NamespaceCluster(3, 2, uses_tmpfs=True) as cluster:
+        paths = [cluster.start_mount(node) / "flag" for node in cluster.client_nodes]
         paths[0].write_bytes(bytes(4096))
         producer, consumer = [os.open(path, os.O_RDWR) for path in paths]
         mapping = mmap.mmap(consumer, 4096)

@@ -9,9 +9,9 @@ import os
 import sys
 import threading
 
-import library_client as binding
-from namespace_cluster import enter_private_namespaces
-from tmpfs_cluster import TmpfsCluster
+from harness import library_client as binding
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
+from harness.script import log_event
 
 EXPECTED = b"acknowledged data of the next lock holder"
 
@@ -24,15 +24,15 @@ def rewrite_file():
         else:
             os.pwrite(file.fileno(), b"short", 0)
             file.truncate(5)
-        cluster.log_event("c0: the truncation succeeded")
+        log_event("c0: the truncation succeeded")
     except OSError as error:
-        cluster.log_event(f"c0: {error}")
+        log_event(f"c0: {error}")
 
 
 enter_private_namespaces()
 write_behind_bytes = 0 if "--control" in sys.argv else 1 << 20
-with TmpfsCluster(3, 2, "64MiB") as cluster:
-    second_path = cluster.add_mount("c1") / "state"
+with NamespaceCluster(3, 2, "64MiB", uses_tmpfs=True) as cluster:
+    second_path = cluster.start_mount("c1") / "state"
     if "--library" in sys.argv:
         with cluster.use_network_of("c0"):
             client = binding.Client(cluster.config_path)
@@ -40,7 +40,7 @@ with TmpfsCluster(3, 2, "64MiB") as cluster:
         file.write_at(0, b"initial contents")
         file.set_lock(binding.LOCK_EXCLUSIVE)
     else:
-        file = open(cluster.add_mount("c0", "-o", f"write_behind={write_behind_bytes}") / "state", "w+b", 0)
+        file = open(cluster.start_mount("c0", "-o", f"write_behind={write_behind_bytes}") / "state", "w+b", 0)
         file.write(b"initial contents")
         fcntl.lockf(file, fcntl.LOCK_EX)
     cluster.cut_links(["c0"], cluster.daemon_nodes)
@@ -50,7 +50,7 @@ with TmpfsCluster(3, 2, "64MiB") as cluster:
         fcntl.lockf(next_holder, fcntl.LOCK_EX)
         next_holder.write(EXPECTED)
         os.fsync(next_holder.fileno())
-        cluster.log_event("c1 has the lock, and its write is acknowledged")
+        log_event("c1 has the lock, and its write is acknowledged")
         cluster.restore_links()
         rewriter.join(60)
         contents = os.pread(next_holder.fileno(), 100, 0)

@@ -7,10 +7,9 @@ import subprocess
 import sys
 import time
 
-from namespace_cluster import enter_private_namespaces
-from tmpfs_cluster import TmpfsCluster
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
+from harness.script import IS_CONTROL
 
-IS_CONTROL = "--control" in sys.argv
 enter_private_namespaces()
 HOLDER = """
 import fcntl, mmap, os, sys
@@ -21,9 +20,9 @@ mapping = mmap.mmap(descriptor, 4096, prot=mmap.PROT_READ)
 print(mapping[0], flush=True)
 sys.stdin.read()
 """
-with TmpfsCluster(3, 1, "128MiB") as cluster:
-    path = cluster.add_mount("c0") / "file"
-    cluster.run_command("job", "set", "limited", "--limit", "1MiB/s")
+with NamespaceCluster(3, 1, "128MiB", uses_tmpfs=True) as cluster:
+    path = cluster.start_mount("c0") / "file"
+    cluster.try_run("job", "set", "limited", "--limit", "1MiB/s")
     path.write_bytes(bytes(28 << 20))
     holder = subprocess.Popen(
         [sys.executable, "-c", HOLDER, path, str(IS_CONTROL)],

@@ -8,12 +8,11 @@ import os
 import struct
 import sys
 
-from namespace_cluster import enter_private_namespaces
-from tmpfs_cluster import TmpfsCluster
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
 
 enter_private_namespaces()
-with TmpfsCluster(3, 2, "64MiB") as cluster:
-    first_path, second_path = cluster.add_mount("c0") / "state", cluster.add_mount("c1") / "state"
+with NamespaceCluster(3, 2, "64MiB", uses_tmpfs=True) as cluster:
+    first_path, second_path = cluster.start_mount("c0") / "state", cluster.start_mount("c1") / "state"
     first_path.write_bytes(b"old")
     locked, other = os.open(first_path, os.O_RDWR), os.open(first_path, os.O_RDWR)
     command = fcntl.F_SETLKW if "--control" in sys.argv else fcntl.F_OFD_SETLKW

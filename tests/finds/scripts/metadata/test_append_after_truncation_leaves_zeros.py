@@ -10,7 +10,9 @@ import sys
 import threading
 import time
 
-from local_cluster import IS_CONTROL, LocalCluster, wait_until
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL
+from harness.waiting import poll_until
 
 TRUNCATION_COUNT = 200
 RECORD = b"x" * 699_999 + b"\n"
@@ -38,7 +40,7 @@ def count_damaged_truncations(append_path, truncate_path):
         with append_mutex:
             os.truncate(truncate_path, 0)
             expected_count = append_count + 1
-        wait_until(lambda: append_count >= expected_count, 10, interval_s=0.0002)
+        poll_until(lambda: append_count >= expected_count, 10, interval_s=0.0002)
         time.sleep(random.uniform(0, 0.01))
         if IS_CONTROL:
             with append_mutex:
@@ -46,7 +48,7 @@ def count_damaged_truncations(append_path, truncate_path):
         else:
             os.truncate(truncate_path, 0)
         expected_count = append_count + 1
-        wait_until(lambda: append_count >= expected_count, 10, interval_s=0.001)
+        poll_until(lambda: append_count >= expected_count, 10, interval_s=0.001)
         with append_mutex, open(truncate_path, "rb") as file:
             contents = file.read()
         if zero_count := contents.count(0):
@@ -61,9 +63,9 @@ def count_damaged_truncations(append_path, truncate_path):
 
 
 def main():
-    with LocalCluster() as cluster:
-        first_mount, _ = cluster.add_mount("first")
-        second_mount, _ = cluster.add_mount("second")
+    with LocalCluster(disk_size="512MiB") as cluster:
+        first_mount = cluster.start_mount("first", is_warm=False)
+        second_mount = cluster.start_mount("second", is_warm=False)
         print(f"expected: no zero byte in the log after any of {TRUNCATION_COUNT} truncations")
         damaged_count = count_damaged_truncations(first_mount / "log", second_mount / "log")
         print(f"got: zeros after {damaged_count} truncations")

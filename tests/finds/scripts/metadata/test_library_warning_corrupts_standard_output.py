@@ -8,7 +8,9 @@ import subprocess
 import sys
 import time
 
-from local_cluster import IS_CONTROL, LocalCluster, wait_until
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL
+from harness.waiting import poll_until
 
 import fairfs
 
@@ -22,7 +24,7 @@ with fairfs.Client().open("/file") as file:
 
 
 def main():
-    with LocalCluster() as cluster:
+    with LocalCluster(disk_size="512MiB") as cluster:
         with fairfs.Client() as client, client.open("/file", "w") as file:
             file.write_at(0, b"0123456789")
         del client, file
@@ -32,7 +34,7 @@ def main():
         output = reader.stdout.read(5)
         if not IS_CONTROL:
             reader.send_signal(signal.SIGSTOP)
-            wait_until(lambda: cluster.get_status()["session_count"] == 0, 40, interval_s=1)
+            poll_until(lambda: cluster.get_status()["session_count"] == 0, 40, interval_s=1)
             reader.send_signal(signal.SIGCONT)
         time.sleep(2)
         output += reader.communicate(b"\n", timeout=30)[0]

@@ -6,7 +6,8 @@ import errno
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from local_cluster import IS_CONTROL, LocalCluster
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL
 
 import fairfs
 
@@ -14,7 +15,7 @@ MAX_LINK_COUNT = 65_000
 
 
 def main():
-    with LocalCluster():
+    with LocalCluster(disk_size="512MiB"):
         client = fairfs.Client(timeout_s=60)
         client.open("/file", "w").close()
         with ThreadPoolExecutor(128) as pool:

@@ -9,7 +9,10 @@ import subprocess
 import sys
 import time
 
-from local_cluster import IS_CONTROL, LocalCluster, enter_network_namespace, wait_until
+from harness.local_cluster import LocalCluster
+from harness.namespaces import enter_network_namespace
+from harness.script import IS_CONTROL
+from harness.waiting import poll_until
 
 LINK_RATE = os.environ.get("LINK_RATE", "1gbit")
 JOB_COUNT = 8
@@ -31,7 +34,7 @@ def limit_etcd_replies(cluster):
         "qdisc add dev lo root handle 1: htb",
         f"class add dev lo parent 1: classid 1:1 htb rate {LINK_RATE} burst 1mb cburst 1mb quantum 65536",
     ]
-    for member in cluster.config["etcd"]:
+    for member in cluster.load_config()["etcd"]:
         port = member["client_address"].rsplit(":", 1)[1]
         commands.append(
             f"filter add dev lo parent 1: protocol ip u32 match ip sport {port} 0xffff flowid 1:1"
@@ -42,10 +45,10 @@ def limit_etcd_replies(cluster):
 
 def is_leader_elected_after_restart():
     subprocess.run(["tc", "qdisc", "del", "dev", "lo", "root"], stderr=subprocess.DEVNULL)
-    with LocalCluster() as cluster:
+    with LocalCluster(disk_size="512MiB") as cluster:
         if not IS_CONTROL:
             limit_etcd_replies(cluster)
-        mount_point, _ = cluster.add_mount("mount")
+        mount_point = cluster.start_mount("mount", is_warm=False)
         workers = [
             subprocess.Popen(
                 [sys.executable, "-c", WORKER, mount_point / f"job{index}"],
@@ -55,24 +58,24 @@ def is_leader_elected_after_restart():
             for index in range(JOB_COUNT)
         ]
         time.sleep(8)
-        cluster.run_cluster_command("kill", "--metadata", "all")
+        cluster.control("kill", "--metadata", "all")
         for worker in workers:
             worker.kill()
-        cluster.run_command("umount", "--force", mount_point)
+        cluster.run("umount", "--force", mount_point)
         for worker in workers:
             worker.wait()
-        cluster.run_cluster_command("restart", "--metadata", "all", "--no-wait")
+        cluster.control("restart", "--metadata", "all", "--no-wait")
         start_time = time.monotonic()
-        has_leader = wait_until(lambda: cluster.get_status()["has_leader"], RECOVERY_TIMEOUT_S, interval_s=1)
+        has_leader = poll_until(lambda: cluster.get_status()["has_leader"], RECOVERY_TIMEOUT_S, interval_s=1)
         print("expected: a leader within seconds, as all daemons are up and the cluster is idle")
         print(f"got: {'a' if has_leader else 'no'} leader after {time.monotonic() - start_time:.0f} s")
         if not has_leader:
-            print(cluster.run_command("status", check=False).stdout.strip())
-            print("the end of a log:", *cluster.read_log("metadata", 0).splitlines()[-3:], sep="\n  ")
+            print(cluster.run("status", check=False).stdout.strip())
+            print("the end of a log:", *cluster.read_log("metadata-0").splitlines()[-3:], sep="\n  ")
             subprocess.run(["tc", "qdisc", "del", "dev", "lo", "root"], check=False)
             print(
                 "a leader once the link is unlimited:",
-                wait_until(lambda: cluster.get_status()["has_leader"], 20),
+                poll_until(lambda: cluster.get_status()["has_leader"], 20),
             )
     return has_leader
 

@@ -10,7 +10,8 @@ import multiprocessing
 import os
 import sys
 
-from local_cluster import IS_CONTROL, LocalCluster
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL
 
 import fairfs
 
@@ -25,8 +26,8 @@ def rename_unrelated_file(mount_point, is_stopped):
 
 
 def main():
-    with LocalCluster() as cluster:
-        mount_point, _ = cluster.add_mount("mount")
+    with LocalCluster(disk_size="512MiB") as cluster:
+        mount_point = cluster.start_mount("mount", is_warm=False)
         for name in ("inbox", "outbox", "running", "finished", "running/run"):
             (mount_point / name).mkdir()
         (mount_point / "inbox/file").touch()

@@ -6,13 +6,14 @@ all.
 import sys
 import time
 
-from local_cluster import IS_CONTROL, LocalCluster
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL
 
 import fairfs
 
 
 def main():
-    with LocalCluster() as cluster:
+    with LocalCluster(disk_size="512MiB") as cluster:
         client = fairfs.Client(timeout_s=30)
         client.make_directory("/scratch")
         for index in range(5):
@@ -22,8 +23,8 @@ def main():
             else:
                 client.link("/scratch/name0", f"/scratch/name{index}")
         time.sleep(6)
-        preview = cluster.run_command("purge", "/scratch", "--unused-for", "5s", "--dry-run").stderr.strip()
-        totals = cluster.run_command("purge", "/scratch", "--unused-for", "5s").stderr.strip()
+        preview = cluster.run("purge", "/scratch", "--unused-for", "5s", "--dry-run").stderr.strip()
+        totals = cluster.run("purge", "/scratch", "--unused-for", "5s").stderr.strip()
         names = list(client.list_directory("/scratch"))
         print("expected, as --dry-run says:", preview)
         print(f"got: {totals}; /scratch contains {names}")

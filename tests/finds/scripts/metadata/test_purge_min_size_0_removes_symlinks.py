@@ -4,19 +4,20 @@
 """
 import sys
 
-from local_cluster import IS_CONTROL, LocalCluster
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL
 
 import fairfs
 
 
 def main():
-    with LocalCluster() as cluster:
+    with LocalCluster(disk_size="512MiB") as cluster:
         client = fairfs.Client(timeout_s=30)
         client.make_directory("/scratch")
         with client.open("/scratch/file", "w") as file:
             file.write_at(0, b"data")
         client.make_symlink("/archive", "/scratch/symlink")
-        result = cluster.run_command("purge", "/scratch", "--user", 0, "--min-size", int(IS_CONTROL))
+        result = cluster.run("purge", "/scratch", "--user", 0, "--min-size", int(IS_CONTROL))
     removed = sorted(result.stdout.split())
     print("expected: the purge removes ['/scratch/file']")
     print("got: it removed", removed)

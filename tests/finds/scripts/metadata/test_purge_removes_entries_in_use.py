@@ -8,14 +8,15 @@ import os
 import sys
 import time
 
-from local_cluster import IS_CONTROL, LocalCluster
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL
 
 import fairfs
 
 
 def main():
-    with LocalCluster() as cluster:
-        mount_point, _ = cluster.add_mount("mount")
+    with LocalCluster(disk_size="512MiB") as cluster:
+        mount_point = cluster.start_mount("mount", is_warm=False)
         client = fairfs.Client(timeout_s=30)
         (mount_point / "links").mkdir()
         (mount_point / "pipes").mkdir()
@@ -29,8 +30,8 @@ def main():
         for _ in range(8):
             client.stat("/links/latest") if IS_CONTROL else (mount_point / "links/latest").read_text()
             time.sleep(1)
-        removed = cluster.run_command("purge", "/links", "--unread-for", "1d").stdout.split()
-        removed += cluster.run_command("purge", "/pipes", "--unused-for", "5s").stdout.split()
+        removed = cluster.run("purge", "/links", "--unread-for", "1d").stdout.split()
+        removed += cluster.run("purge", "/pipes", "--unused-for", "5s").stdout.split()
         os.close(descriptor)
     print("expected: both purges remove nothing")
     print("got: they removed", removed)

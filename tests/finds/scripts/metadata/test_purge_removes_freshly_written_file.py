@@ -7,7 +7,9 @@ import subprocess
 import sys
 import time
 
-from local_cluster import IS_CONTROL, LocalCluster, wait_until
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL
+from harness.waiting import poll_until
 
 import fairfs
 
@@ -23,7 +25,7 @@ time.sleep(60)
 
 
 def main():
-    with LocalCluster() as cluster:
+    with LocalCluster(disk_size="512MiB") as cluster:
         with fairfs.Client() as client:
             client.make_directory("/scratch")
             with client.open("/scratch/results", "w") as file:
@@ -37,14 +39,14 @@ def main():
         write_time = time.monotonic()
         writer.kill()
         writer.wait()
-        wait_until(lambda: cluster.get_status()["session_count"] == 0, 40, interval_s=1)
+        poll_until(lambda: cluster.get_status()["session_count"] == 0, 40, interval_s=1)
         attributes = fairfs.Client().stat("/scratch/results")
         age_days = (time.time_ns() - attributes.modification_time_ns) / 86400e9
         print(
             f"{time.monotonic() - write_time:.0f} s after the write: size {attributes.size}, "
             f"modification time {age_days:.1f} days old"
         )
-        result = cluster.run_command("purge", "/scratch", "--unmodified-for", "30d")
+        result = cluster.run("purge", "/scratch", "--unmodified-for", "30d")
         names = list(fairfs.Client().list_directory("/scratch"))
         print("expected: the purge keeps /scratch/results")
         print(f"got: {result.stderr.strip()}; /scratch contains {names}")

@@ -6,7 +6,8 @@ link across projects, which link() refuses with EXDEV. --control leaves both nam
 import errno
 import sys
 
-from local_cluster import IS_CONTROL, LocalCluster
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL
 
 import fairfs
 
@@ -14,10 +15,10 @@ MIB = 1 << 20
 
 
 def main():
-    with LocalCluster() as cluster:
+    with LocalCluster(disk_size="512MiB") as cluster:
         client = fairfs.Client(timeout_s=30)
         client.make_directory("/ocean")
-        cluster.run_command("quota", "set", "--project", "/ocean", "--bytes", "10MiB")
+        cluster.run("quota", "set", "--project", "/ocean", "--bytes", "10MiB")
         with client.open("/ocean/data", "w") as file:
             file.write_at(0, bytes(8 * MIB))
         client.link("/ocean/data", "/ocean/backup")
@@ -25,7 +26,7 @@ def main():
             client.rename("/ocean/backup", "/ocean/old" if IS_CONTROL else "/backup")
         except OSError as error:
             print("the rename failed:", error)
-        print(cluster.run_command("quota", "list", "--projects").stdout, end="")
+        print(cluster.run("quota", "list", "--projects").stdout, end="")
         with client.open("/ocean/data", "r+") as file:
             try:
                 for offset in range(8 * MIB, 100 * MIB, MIB):
@@ -35,7 +36,7 @@ def main():
         size = client.stat("/ocean/data").size
         print("expected: EDQUOT within one segment (16 MiB) of the limit of 10 MiB")
         print(f"got: /ocean/data has {size // MIB} MiB")
-        print(cluster.run_command("quota", "list", "--projects").stdout, end="")
+        print(cluster.run("quota", "list", "--projects").stdout, end="")
     return 1 if size > 26 * MIB else 0
 
 

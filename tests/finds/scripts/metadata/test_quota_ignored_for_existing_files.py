@@ -6,7 +6,8 @@ only one file is open at a time. --control writes the same amount to new files i
 import errno
 import sys
 
-from local_cluster import IS_CONTROL, LocalCluster
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL
 
 import fairfs
 
@@ -17,10 +18,10 @@ SEGMENT_MIB = 16
 
 
 def main():
-    with LocalCluster(disk_size="1GiB") as cluster:
+    with LocalCluster() as cluster:
         client = fairfs.Client(timeout_s=60)
         client.make_directory("/ocean")
-        cluster.run_command("quota", "set", "--project", "/ocean", "--bytes", f"{LIMIT_MIB}MiB")
+        cluster.run("quota", "set", "--project", "/ocean", "--bytes", f"{LIMIT_MIB}MiB")
         for index in range(FILE_COUNT):
             with client.open(f"/ocean/log{index}", "w") as file:
                 file.write_at(0, bytes(MIB + 1))
@@ -36,7 +37,7 @@ def main():
         used_mib = sum(entry.size for entry in client.list_directory("/ocean").values()) // MIB
         print(f"expected: EDQUOT, and at most {LIMIT_MIB} MiB plus one segment of {SEGMENT_MIB} MiB")
         print(f"got: {refusal_count} times EDQUOT, and {used_mib} MiB")
-        print(cluster.run_command("quota", "list", "--projects").stdout, end="")
+        print(cluster.run("quota", "list", "--projects").stdout, end="")
     return 1 if used_mib > LIMIT_MIB + SEGMENT_MIB else 0
 
 

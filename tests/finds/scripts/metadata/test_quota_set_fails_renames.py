@@ -8,7 +8,8 @@ import sys
 import threading
 import time
 
-from local_cluster import IS_CONTROL, LocalCluster
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL
 
 import fairfs
 
@@ -17,7 +18,7 @@ DEPTH = 30
 
 
 def main():
-    with LocalCluster() as cluster:
+    with LocalCluster(disk_size="512MiB") as cluster:
         error_counts = collections.Counter()
         is_stopped = threading.Event()
         is_ready = threading.Barrier(WORKER_COUNT + 1)
@@ -43,10 +44,10 @@ def main():
         is_ready.wait()
         for _ in range(5):
             if IS_CONTROL:
-                cluster.run_command("find", "/ocean")
+                cluster.run("find", "/ocean")
             else:
-                cluster.run_command("quota", "set", "--project", "/ocean", "--bytes", "1TiB")
-                cluster.run_command("quota", "remove", "--project", "/ocean")
+                cluster.run("quota", "set", "--project", "/ocean", "--bytes", "1TiB")
+                cluster.run("quota", "remove", "--project", "/ocean")
             time.sleep(0.2)
         is_stopped.set()
         for thread in threads:

@@ -4,7 +4,8 @@
 """
 import sys
 
-from local_cluster import IS_CONTROL, LocalCluster
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL
 
 import fairfs
 
@@ -12,10 +13,10 @@ MIB = 1 << 20
 
 
 def main():
-    with LocalCluster() as cluster:
+    with LocalCluster(disk_size="512MiB") as cluster:
         client = fairfs.Client(timeout_s=30)
         client.make_directory("/ocean")
-        cluster.run_command("quota", "set", "--project", "/ocean", "--bytes", "5MiB")
+        cluster.run("quota", "set", "--project", "/ocean", "--bytes", "5MiB")
         print("expected: a truncation from 10 MiB to 8 MiB succeeds")
         with client.open("/ocean/file", "w") as file:
             file.write_at(0, bytes(10 * MIB))

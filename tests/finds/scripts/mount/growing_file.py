@@ -4,14 +4,15 @@ import subprocess
 import time
 from pathlib import Path
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 ROUND_SECONDS = 5
 
 
 def run_until_failure(roles, control_roles, condition, timeout_s):
     """Each role is (name, mount index, process count). `condition` is "error" or "stall"."""
-    with Cluster() as cluster:
+    with LocalCluster() as cluster:
         mounts = [cluster.start_mount(name) for name in "ab"]
         program = cluster.directory / "growing_file"
         source = Path(__file__).resolve().with_suffix(".c")

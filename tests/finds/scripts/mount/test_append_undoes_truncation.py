@@ -9,7 +9,9 @@ import os
 import threading
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict, pause_processes
+from harness.local_cluster import LocalCluster
+from harness.processes import pause_processes
+from harness.script import IS_CONTROL, exit_with_verdict
 
 LINE = b"x" * 99 + b"\n"
 ROUND_COUNT = 20
@@ -21,7 +23,7 @@ def append_lines(path, stop_event):
         assert os.write(descriptor, LINE) == len(LINE)
 
 
-with Cluster(server_count=2) as cluster:
+with LocalCluster(server_count=2) as cluster:
     appender_mount, truncater_mount = cluster.start_mount("a"), cluster.start_mount("b")
     storage_pids = cluster.list_daemon_pids("storage")
     path = truncater_mount / "log"
@@ -34,7 +36,7 @@ with Cluster(server_count=2) as cluster:
     for round_index in range(ROUND_COUNT):
         time.sleep(0.3)
         truncater = threading.Timer(0.1, os.ftruncate, (descriptor, 0))
-        with pause_processes([] if IS_CONTROL else [storage_pids[round_index % 2]]):
+        with pause_processes(*([] if IS_CONTROL else [storage_pids[round_index % 2]])):
             truncater.start()
             time.sleep(0.2)
         truncater.join()

@@ -10,7 +10,8 @@ import os
 import struct
 import time
 
-from mount_cluster import IS_CONTROL, KIB, MIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, KIB, MIB, exit_with_verdict
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 SYS_IO_SETUP, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 206, 208, 209
@@ -35,7 +36,7 @@ def run_writes(descriptor, log_descriptor):
     os.fsync(descriptor)
 
 
-with Cluster(disk_size="128MiB") as cluster:
+with LocalCluster(disk_size="128MiB") as cluster:
     mount_a, mount_b = cluster.start_mount("a"), cluster.start_mount("b")
     (mount_b / "shared").write_bytes(bytes(MIB))
     with open(mount_b / "shared", "r+b", 0), open(mount_a / "log", "wb", 0) as log_file:

@@ -12,7 +12,8 @@ import os
 import struct
 import time
 
-from mount_cluster import IS_CONTROL, KIB, MIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, KIB, MIB, exit_with_verdict
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 SYS_IO_SETUP, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 206, 208, 209
@@ -64,7 +65,7 @@ def run_writes(descriptor):
     print(f"{len(results)} writes took {time.monotonic() - start_time:.2f} s, with results {set(results)}")
 
 
-with Cluster(disk_size="256MiB") as cluster:
+with LocalCluster(disk_size="256MiB") as cluster:
     mount_a, mount_b = cluster.start_mount("a"), cluster.start_mount("b")
     (mount_b / "small").write_bytes(bytes(4096))
     longest_time = multiprocessing.Value("d", 0)
@@ -80,6 +81,6 @@ with Cluster(disk_size="256MiB") as cluster:
     time.sleep(3)
     reader.kill()
     reader.join()
-    print((cluster.directory / "a.log").read_text()[-600:])
+    print(cluster.read_log("a")[-600:])
 print(f"expected the other process's cached reads within 2 s, got at most {longest_time.value:.2f} s")
 exit_with_verdict(longest_time.value > 2)

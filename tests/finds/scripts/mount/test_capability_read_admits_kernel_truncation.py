@@ -11,11 +11,11 @@ import mmap
 import multiprocessing
 import os
 import struct
-import subprocess
 import sys
 import time
 
-from mount_cluster import FAIRFS, IS_CONTROL, Cluster, exit_with_verdict, wait_until
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 DURATION = 15
 IO_URING_SETUP, IO_URING_ENTER = 425, 426
@@ -76,14 +76,10 @@ def read_capabilities(path, stop_event):
             os.getxattr(descriptor, "security.selinux" if IS_CONTROL else "security.capability")
 
 
-with Cluster() as cluster:
-    first_mount, second_mount = cluster.directory / "a", cluster.start_mount("b")
-    first_mount.mkdir()
+with LocalCluster() as cluster:
+    second_mount = cluster.start_mount("b")
     prefix = [] if "--same-namespace" in sys.argv else ["unshare", "--pid", "--fork", "--kill-child"]
-    cluster.mount_processes[first_mount] = subprocess.Popen(
-        [*prefix, FAIRFS, "mount", "--foreground", first_mount], env=cluster.environment
-    )
-    wait_until(lambda: os.path.ismount(first_mount), timeout=30)
+    first_mount = cluster.start_mount("a", prefix=prefix, is_warm=False)
     (second_mount / "log").touch()
     stop_event, refusal_count = multiprocessing.Event(), multiprocessing.RawValue("i", 0)
     ring_writer = multiprocessing.Process(

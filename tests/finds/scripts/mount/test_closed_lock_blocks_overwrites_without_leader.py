@@ -9,7 +9,9 @@ import sys
 import threading
 import time
 
-from mount_cluster import IS_CONTROL, MIB, Cluster, exit_with_verdict, pause_processes
+from harness.local_cluster import LocalCluster
+from harness.processes import pause_processes
+from harness.script import IS_CONTROL, MIB, exit_with_verdict
 
 OUTAGE_S = 12
 MAX_WAIT_S = 5
@@ -31,7 +33,7 @@ def overwrite_until(descriptor, deadline, durations):
         time.sleep(0.1)
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount = cluster.start_mount("a")
     path = mount / "data"
     path.write_bytes(b"x" * MIB)
@@ -39,13 +41,13 @@ with Cluster() as cluster:
         [sys.executable, "-c", HOLDER_PROGRAM, path], stdin=subprocess.PIPE, stdout=subprocess.PIPE
     )
     holder.stdout.readline()
-    with pause_processes([cluster.mount_processes[mount].pid]):
+    with cluster.pause(mount.name):
         time.sleep(24)
     time.sleep(3)
     writer = os.open(path, os.O_WRONLY)
     os.pwrite(writer, b"y" * 4096, 0)
     durations = []
-    with pause_processes(cluster.list_daemon_pids("metadata")):
+    with pause_processes(*cluster.list_daemon_pids("metadata")):
         deadline = time.monotonic() + OUTAGE_S
         thread = threading.Thread(target=overwrite_until, args=(writer, deadline, durations))
         thread.start()

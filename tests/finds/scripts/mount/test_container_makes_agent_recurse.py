@@ -3,13 +3,20 @@ directory.
 
 The agent then recurses, and the other node's writes take seconds. --control leaves out the rename.
 """
-from mount_cluster import Cluster, IS_CONTROL, Path, exit_with_verdict, os, signal, subprocess, time
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 CONTAINER_SCRIPT = (
     'mount --bind "$0/run" "$1"; umount "$0"; cd "$1"; echo; read line; exec 3<f; echo; read line; '
     'for index in 1 2 3 4 5 6; do ls >/dev/null; done; echo; read line'
 )
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount_a, mount_b = cluster.start_mount("a"), cluster.start_mount("b")
     mount_process = cluster.mount_processes[mount_a]
     agent_pid = int(

@@ -10,14 +10,15 @@ import os
 import subprocess
 import sys
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 HOLDER = (
     "import os, sys; [os.open(sys.argv[1], os.O_RDWR | os.O_CREAT) for _ in range(8)]; "
     "print(flush=True); sys.stdin.read()"
 )
 counts = collections.Counter()
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount_a, mount_b = cluster.start_mount("a"), cluster.start_mount("b")
     for index, call in enumerate(["sendfile", "copy_file_range"] * 10):
         command = [sys.executable, "-c", HOLDER, mount_b / str(index)]

@@ -4,9 +4,11 @@ With --control, the destination is outside the source.
 """
 import subprocess
 
-from mount_cluster import FAIRFS, IS_CONTROL, Cluster, exit_with_verdict
+from harness.build import PROGRAM
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount = cluster.start_mount("mount")
     copy_counts, exit_statuses = [], set()
     for command in ("put", "get"):
@@ -15,9 +17,9 @@ with Cluster() as cluster:
         for path in (source, destination):
             (mount / path[1:]).mkdir(parents=True)
         paths = [f"{mount}{source}", destination] if command == "put" else [source, f"{mount}{destination}"]
-        result = subprocess.run(["timeout", "10", FAIRFS, command, "-r", *paths], env=cluster.environment,
+        result = subprocess.run(["timeout", "10", PROGRAM, command, "-r", *paths], env=cluster.environment,
                                 capture_output=True)
         exit_statuses.add(result.returncode)
-        copy_counts.append(cluster.run_command("find", f"/{command}").stdout.count("/run\n") - 1)
+        copy_counts.append(cluster.run("find", f"/{command}").stdout.count("/run\n") - 1)
         print(f"{command} -r: expected at most 1 copy, got {copy_counts[-1]}; status {result.returncode}")
 exit_with_verdict(max(copy_counts) > 1 or exit_statuses != {0 if IS_CONTROL else 1})

@@ -4,7 +4,8 @@ With --control, the symlink has another name than its target.
 """
 import subprocess
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 LINK_NAME = "link.nc" if IS_CONTROL else "input.nc"
 
@@ -25,14 +26,14 @@ def check_copy(label, source, destination, copy):
     return found != "only copy" or status != (0 if IS_CONTROL else 1)
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount, local = cluster.start_mount("mount"), cluster.directory
     assert not check_copy("cp -a", local / "job0", mount / "run0",
                           lambda source, target: subprocess.run(["cp", "-a", f"{source}/.", target]))
     losses = [
         check_copy("put -r", local / "job1", mount / "run1",
-                   lambda source, _: cluster.run_command("put", "-r", f"{source}/.", "/run1", check=False)),
+                   lambda source, _: cluster.run("put", "-r", f"{source}/.", "/run1", check=False)),
         check_copy("get -r", mount / "job2", local / "run2",
-                   lambda _, target: cluster.run_command("get", "-r", "/job2/.", target, check=False)),
+                   lambda _, target: cluster.run("get", "-r", "/job2/.", target, check=False)),
     ]
 exit_with_verdict(any(losses))

@@ -9,10 +9,11 @@ import contextlib
 import errno
 import os
 
-from mount_cluster import IS_CONTROL, MIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, MIB, exit_with_verdict
 
 is_bug_shown = False
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount_a, mount_b = cluster.start_mount("a"), cluster.start_mount("b")
     for name, arguments, expected in [
         ("tail", (4000, 900, 5000), (100, 5100)),

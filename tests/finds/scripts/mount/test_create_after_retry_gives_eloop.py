@@ -5,11 +5,14 @@ The symlink leads out of the mount. --control makes an unrelated call before eac
 """
 import collections
 import errno
+import os
+import time
 from concurrent.futures import ThreadPoolExecutor
-from mount_cluster import Cluster, IS_CONTROL, exit_with_verdict, os, time
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 outcomes = collections.Counter()
-with Cluster() as cluster, ThreadPoolExecutor(1) as executor:
+with LocalCluster() as cluster, ThreadPoolExecutor(1) as executor:
     mount_a, mount_b = cluster.start_mount("a"), cluster.start_mount("b")
     (mount_a / "target").touch()
     for index in range(300):

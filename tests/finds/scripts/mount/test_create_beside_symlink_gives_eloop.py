@@ -8,10 +8,11 @@ import functools
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 counts = collections.Counter()
-with Cluster() as cluster, ThreadPoolExecutor(1) as pool:
+with LocalCluster() as cluster, ThreadPoolExecutor(1) as pool:
     mount_a = cluster.start_mount("a")
     mount_b = mount_a if IS_CONTROL else cluster.start_mount("b")
     (mount_a / "target").touch()

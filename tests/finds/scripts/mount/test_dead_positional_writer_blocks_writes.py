@@ -6,11 +6,12 @@ import os
 import signal
 import time
 
-from mount_cluster import IS_CONTROL, MIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, MIB, exit_with_verdict
 from ring_calls import Ring, build_library
 
 delays = []
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     library = build_library(cluster.directory)
     mount_b = cluster.start_mount("b")
     ring = Ring(library, is_wrapped=True)

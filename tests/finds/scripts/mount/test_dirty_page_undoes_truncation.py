@@ -8,7 +8,8 @@ truncation.
 import mmap
 import os
 
-from mount_cluster import IS_CONTROL, MIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, MIB, exit_with_verdict
 
 
 def measure_size_after_truncation(mapper_path, truncater_path):
@@ -21,7 +22,7 @@ def measure_size_after_truncation(mapper_path, truncater_path):
         return len(truncater_path.read_bytes())
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     local_size = measure_size_after_truncation(cluster.directory / "file", cluster.directory / "file")
     size = measure_size_after_truncation(cluster.start_mount("a") / "file", cluster.start_mount("b") / "file")
     print(f"expected size 0 (local file system: {local_size}), got {size}")

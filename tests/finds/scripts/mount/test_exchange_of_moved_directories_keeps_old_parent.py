@@ -6,12 +6,13 @@ import ctypes
 import os
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 AT_FDCWD = -100
 RENAME_EXCHANGE = 2
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     node_a, node_b = [cluster.start_mount(name) for name in "ab"]
     names = ["first", "second", "live", "staging"]
     for name in names:

@@ -13,7 +13,8 @@ import os
 import struct
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 DURATION = 15
 IO_URING_SETUP, IO_URING_ENTER = 425, 426
@@ -67,7 +68,7 @@ def append_with_ring(path, stop_event, refusal_count):
         os.close(descriptor)
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     first_mount, second_mount = cluster.start_mount("a"), cluster.start_mount("b")
     (second_mount / "log").touch()
     stop_event, refusal_count = multiprocessing.Event(), multiprocessing.RawValue("i", 0)

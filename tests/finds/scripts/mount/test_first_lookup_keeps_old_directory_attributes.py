@@ -9,7 +9,8 @@ import os
 import stat
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 DIRECTORY_COUNT = 300
 DURATION = 40
@@ -40,7 +41,7 @@ def check_modes(parent, end_time, started_index, changed_index, stale_count):
             time.sleep(0.001)
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     reader_parent, changer_parent = (cluster.start_mount(name) / "parent" for name in "ab")
     for index in range(DIRECTORY_COUNT):
         (changer_parent / str(index)).mkdir(mode=0o755, parents=True)

@@ -8,10 +8,11 @@ import ctypes
 import os
 import sys
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 from ring_calls import Ring, build_library
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount = cluster.start_mount("a")
     ring = Ring(build_library(cluster.directory), is_wrapped="--wrapped" in sys.argv)
     (mount / "input").write_bytes(b"x" * 4096)

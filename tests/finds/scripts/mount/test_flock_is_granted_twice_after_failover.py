@@ -11,7 +11,8 @@ import os
 import random
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 DURATION = 50
 FILE_COUNT = 8
@@ -36,7 +37,7 @@ def repeat_critical_section(path, holder_count, overlap_count, section_count, st
         os.close(descriptor)
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount_points = [cluster.start_mount(name) for name in "ab"]
     stop_event = multiprocessing.Event()
     overlap_count, section_count = multiprocessing.RawValue("i", 0), multiprocessing.RawValue("i", 0)
@@ -59,7 +60,7 @@ with Cluster() as cluster:
     restart_count = 0
     while time.monotonic() < end_time and overlap_count.value < 3:
         time.sleep(3)
-        cluster.run_command("cluster", "restart", "--dir", cluster.cluster_directory, "--metadata", "all")
+        cluster.control("restart", "--metadata", "all")
         restart_count += 1
     stop_event.set()
     for process in processes:

@@ -4,11 +4,12 @@ With --control, the file has no write-behind.
 """
 import multiprocessing
 
-from mount_cluster import IS_CONTROL, MIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, MIB, exit_with_verdict
 
 WORKER_COUNT, PIECE_SIZE = 4, 8 * MIB
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     client = cluster.connect_client()
     with client.open("/field", "w", write_behind_bytes=0 if IS_CONTROL else 64 * MIB) as file:
         workers = [multiprocessing.Process(target=file.write_at, args=(index * PIECE_SIZE, b"x" * PIECE_SIZE))

@@ -2,13 +2,13 @@
 
 With --control, the write ends before the main thread does.
 """
-import os
 import subprocess
 import sys
 
 import zarr
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 PROGRAM = """
 import atexit, sys, threading, time, fsspec, zarr
@@ -27,10 +27,9 @@ else:
     save_array()
 """
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount = cluster.start_mount("mount")
-    environment = dict(cluster.environment, FAIRFS_LIBRARY=f"{os.environ['FAIRFS_BUILD']}/lib/libfairfs.so",
-                       PYTHONPATH=f"{os.environ['FAIRFS_SOURCE']}/python")
+    environment = cluster.environment
     totals = []
     for prefix in (f"file://{mount}/", "fairfs://"):
         for mode in ["direct"] if IS_CONTROL else ["thread", "atexit"]:

@@ -5,7 +5,8 @@ With --control, the symlink is named directly, so no merge occurs.
 import multiprocessing
 import shutil
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 
 def move_path(config_path, source, destination):
@@ -24,7 +25,7 @@ def run_pool(config_path):
     raise RuntimeError("mv has succeeded")
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     client = cluster.connect_client()
     client.make_directory("/run")
     client.make_directory("/work")

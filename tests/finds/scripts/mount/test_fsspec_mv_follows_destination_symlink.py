@@ -5,11 +5,12 @@ The user owns /home/user and /project/user. With --control, the symlink is an or
 import contextlib
 import os
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 USER_ID, OTHER_USER_ID = 60001, 60002
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount = cluster.start_mount("m0")
     for name, uid in (("home/user", USER_ID), ("project/user", USER_ID), ("home/other", OTHER_USER_ID)):
         (mount / name).mkdir(0o700, parents=True)

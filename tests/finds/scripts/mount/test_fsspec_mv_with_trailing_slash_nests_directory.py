@@ -3,17 +3,14 @@
 With --control, the paths have no trailing slash.
 """
 import importlib
-import os
 import subprocess
-import sys
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
-os.environ["FAIRFS_LIBRARY"] = os.path.join(os.environ["FAIRFS_BUILD"], "lib", "libfairfs.so")
-sys.path.insert(0, os.path.join(os.environ["FAIRFS_SOURCE"], "python"))
 SUFFIX = "" if IS_CONTROL else "/"
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     module = importlib.import_module("fairfs.filesystem")
     file_system = module.FairfsFileSystem(cluster.environment["FAIRFS_CONFIG"])
     file_system.pipe({"/old.zarr/.zarray": b"{}", "/old.zarr/0.0": b"1"})

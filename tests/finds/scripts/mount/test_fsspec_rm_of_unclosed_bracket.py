@@ -2,9 +2,10 @@
 
 With --control, the bracket is escaped as `[[]`.
 """
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     cluster.connect_client()
     from fairfs.filesystem import FairfsFileSystem
     filesystem = FairfsFileSystem(cluster.environment["FAIRFS_CONFIG"])

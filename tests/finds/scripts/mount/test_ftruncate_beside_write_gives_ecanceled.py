@@ -5,12 +5,12 @@ With --failing the writes fail with EFBIG. With --control, the mount is in the t
 import collections
 import contextlib
 import os
-import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from mount_cluster import FAIRFS, IS_CONTROL, Cluster, exit_with_verdict, wait_until
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 errors, stop_event = collections.Counter(), threading.Event()
 
@@ -21,14 +21,9 @@ def write_until_stopped(descriptor):
             os.pwrite(descriptor, b"x", 1 << 61 if "--failing" in sys.argv else 99)
 
 
-with Cluster() as cluster:
-    mount_point = cluster.directory / "a"
-    mount_point.mkdir()
+with LocalCluster() as cluster:
     prefix = [] if IS_CONTROL else ["unshare", "--pid", "--fork", "--kill-child"]
-    cluster.mount_processes[mount_point] = subprocess.Popen(
-        [*prefix, FAIRFS, "mount", "--foreground", mount_point], env=cluster.environment
-    )
-    wait_until(lambda: os.path.ismount(mount_point), timeout=30)
+    mount_point = cluster.start_mount("a", prefix=prefix, is_warm=False)
     with open(mount_point / "f", "wb", 0) as file, ThreadPoolExecutor(1) as executor:
         executor.submit(write_until_stopped, file.fileno())
         for _ in range(1000 if "--failing" in sys.argv else 40):

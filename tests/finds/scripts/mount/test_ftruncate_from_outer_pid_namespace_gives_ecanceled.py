@@ -4,10 +4,10 @@ All such threads have id 0. With --control, the mount is in their PID namespace.
 """
 import collections
 import os
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
-from mount_cluster import FAIRFS, IS_CONTROL, Cluster, exit_with_verdict, wait_until
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 errors = collections.Counter()
 
@@ -22,14 +22,9 @@ def truncate_repeatedly(path):
     assert path.stat().st_size == 100
 
 
-with Cluster() as cluster, ThreadPoolExecutor(4) as executor:
-    mount_point = cluster.directory / "a"
-    mount_point.mkdir()
+with LocalCluster() as cluster, ThreadPoolExecutor(4) as executor:
     prefix = [] if IS_CONTROL else ["unshare", "--pid", "--fork", "--kill-child"]
-    cluster.mount_processes[mount_point] = subprocess.Popen(
-        [*prefix, FAIRFS, "mount", "--foreground", mount_point], env=cluster.environment
-    )
-    wait_until(lambda: os.path.ismount(mount_point), timeout=30)
+    mount_point = cluster.start_mount("a", prefix=prefix, is_warm=False)
     list(executor.map(truncate_repeatedly, [mount_point / name for name in "abcd"]))
 print(f"expected no errors, got {dict(errors)}")
 exit_with_verdict(bool(errors))

@@ -7,11 +7,12 @@ import os
 import subprocess
 import sys
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 USES_ALIAS = "--alias" in sys.argv
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     remote, local = cluster.start_mount("scratch") / "run", cluster.directory / "home" / "run"
     remote.mkdir()
     local.mkdir(parents=True)
@@ -21,7 +22,7 @@ with Cluster() as cluster:
     (remote.parent / "latest").symlink_to("/run")
     print("symlink target:", os.readlink(remote / "input.nc"))
     print("exit status of cp -a:", subprocess.call(["cp", "-a", f"{remote}/.", local], timeout=30))
-    result = cluster.run_command("get", "-r", "/latest/." if USES_ALIAS else "/run/.", local, check=False)
+    result = cluster.run("get", "-r", "/latest/." if USES_ALIAS else "/run/.", local, check=False)
     print(f"expected exit status 1 and an intact file; got {result.returncode} {result.stderr.strip()}")
     is_lost = target.is_symlink()
     print("the local file is", f"a symlink to {os.readlink(target)}" if is_lost else "intact")

@@ -6,9 +6,10 @@ With --hard-link, the local names are hard links. With --control, they are separ
 import os
 import sys
 
-from mount_cluster import IS_CONTROL, MIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, MIB, exit_with_verdict
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     client, local = cluster.connect_client(), cluster.directory / "local"
     client.make_directory("/run")
     local.mkdir()
@@ -24,6 +25,6 @@ with Cluster() as cluster:
             os.link(latest, step)
         else:
             step.symlink_to(latest.name)
-    result = cluster.run_command("get", "-r", "/run/.", local, check=False)
+    result = cluster.run("get", "-r", "/run/.", local, check=False)
     print(f"expected exit status 0, as from cp -a; got {result.returncode} {result.stderr}")
 exit_with_verdict(result.returncode != 0)

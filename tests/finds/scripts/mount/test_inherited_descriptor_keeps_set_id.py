@@ -6,7 +6,8 @@ With --control the user opens the file. --truncate and --allocate replace the wr
 import os
 import sys
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 USER_ID = 60001
 
@@ -31,7 +32,7 @@ def get_mode_after_write(path, chmod_path=None):
     return path.stat().st_mode & 0o7777
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     expected_mode = get_mode_after_write(cluster.directory / "program")
     other_path = cluster.start_mount("m1") / "program" if "--other-node" in sys.argv else None
     mode = get_mode_after_write(cluster.start_mount("m0") / "program", other_path)

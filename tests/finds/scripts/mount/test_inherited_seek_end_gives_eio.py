@@ -9,7 +9,8 @@ import socket
 import subprocess
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 
 def seek_end(descriptor):
@@ -20,7 +21,7 @@ def seek_end(descriptor):
         return errno.errorcode[error.errno]
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount_a, mount_b = cluster.start_mount("a"), cluster.start_mount("b")
     (mount_b / "log").write_bytes(b"a" * 1000)
     receiver, sender = socket.socketpair()

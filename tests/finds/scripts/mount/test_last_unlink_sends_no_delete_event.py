@@ -8,7 +8,8 @@ import os
 import select
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 IN_DELETE_SELF, ROUND_COUNT = 0x400, 10
 LIBC = ctypes.CDLL(None)
@@ -23,7 +24,7 @@ def unlink_and_compute(path, is_removed):
             time.sleep(0.3)
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     root, missing_count = cluster.start_mount("mount"), 0
     for index in range(ROUND_COUNT):
         first, second = root / f"first{index}", root / f"second{index}"

@@ -13,7 +13,8 @@ import os
 import sys
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 RECORD_SIZE = 4096
 DURATION_S = 40
@@ -58,7 +59,7 @@ def update_record(local_path, remote_path, offset):
 
 
 counts = collections.Counter()
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     paths = [cluster.start_mount(name) / "data" for name in ("m0", "m1")]
     changed_path = paths[0].with_name("other") if IS_CONTROL else paths[0]
     paths[0].touch()

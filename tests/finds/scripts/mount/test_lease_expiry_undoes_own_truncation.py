@@ -15,7 +15,8 @@ import random
 import sys
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict, pause_processes
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 WORKER_COUNT, DURATION_S, FULL_SIZE, SHORT_SIZE = 8, 40, 8000, 5000
 
@@ -55,14 +56,14 @@ def change_shared_file(path, is_store):
 
 
 def restart_leader(cluster):
-    servers = json.loads(cluster.run_command("status", "--json").stdout)["metadata_servers"]
+    servers = json.loads(cluster.run("status", "--json").stdout)["metadata_servers"]
     index = next((index for index, server in enumerate(servers) if server["is_leader"]), 0)
     for action in ("kill", "restart"):
-        cluster.run_command("cluster", action, "--dir", cluster.cluster_directory, "--metadata", index)
+        cluster.control(action, "--metadata", index)
         time.sleep(0.5)
 
 
-with Cluster() as cluster, multiprocessing.Pool(WORKER_COUNT) as pool:
+with LocalCluster() as cluster, multiprocessing.Pool(WORKER_COUNT) as pool:
     local, remote, fault_count = cluster.start_mount("local"), cluster.start_mount("remote"), 0
     paths = [(local / f"f{index}", remote / f"f{index}") for index in range(WORKER_COUNT)]
     result, fault_deadline = pool.starmap_async(truncate_repeatedly, paths), time.monotonic() + DURATION_S - 5
@@ -76,7 +77,7 @@ with Cluster() as cluster, multiprocessing.Pool(WORKER_COUNT) as pool:
         if "--pause" not in sys.argv:
             restart_leader(cluster)
             continue
-        with pause_processes([cluster.mount_processes[local].pid]):
+        with cluster.pause(local.name):
             time.sleep(3)
     total_count, undone_count, total_slow_count = map(sum, zip(*result.get(DURATION_S + 60)))
 print(f"expected no undone truncation of {total_count} in {fault_count} faults, got {undone_count};",

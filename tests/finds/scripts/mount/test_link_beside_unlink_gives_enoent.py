@@ -9,7 +9,8 @@ import random
 import sys
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 WORKER_COUNT, DURATION_S = 3, 15
 
@@ -33,7 +34,7 @@ def link_repeatedly(directory):
     return call_count, failure_count
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     roots = [cluster.directory if "--local" in sys.argv else cluster.start_mount(f"mount{index}")
              for index in range(WORKER_COUNT if IS_CONTROL else 1)]
     (roots[0] / "input").write_text("never removed")

@@ -7,7 +7,8 @@ import os
 import subprocess
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 DIRECTORY_COUNT = int(os.environ.get("DIRECTORY_COUNT", 2000))
 MAX_TIME_RATIO = 5
@@ -31,7 +32,7 @@ def measure_listing(cluster, mount):
     return duration
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount_a, mount_b, mount_c = (cluster.start_mount(name) for name in "abc")
     (mount_a / "queue").mkdir()
     (mount_a / "done").mkdir()

@@ -14,7 +14,8 @@ import random
 import struct
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 WORKER_COUNT, DURATION_S, SIZE, LOCK_FORMAT = 48, 45, 100000, "hhqqi4x"
 
@@ -40,14 +41,14 @@ def lock_repeatedly(path, remote_path):
 
 
 def restart_leader(cluster):
-    servers = json.loads(cluster.run_command("status", "--json").stdout)["metadata_servers"]
+    servers = json.loads(cluster.run("status", "--json").stdout)["metadata_servers"]
     index = next((index for index, server in enumerate(servers) if server["is_leader"]), 0)
     for action in ("kill", "restart"):
-        cluster.run_command("cluster", action, "--dir", cluster.cluster_directory, "--metadata", index)
+        cluster.control(action, "--metadata", index)
         time.sleep(0.5)
 
 
-with Cluster() as cluster, multiprocessing.Pool(WORKER_COUNT) as pool:
+with LocalCluster() as cluster, multiprocessing.Pool(WORKER_COUNT) as pool:
     local, remote, fault_count = cluster.start_mount("local"), cluster.start_mount("remote"), 0
     paths = [(local / f"f{index}", remote / f"f{index}") for index in range(WORKER_COUNT)]
     result, fault_deadline = pool.starmap_async(lock_repeatedly, paths, 1), time.monotonic() + DURATION_S - 5

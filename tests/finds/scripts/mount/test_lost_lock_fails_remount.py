@@ -8,7 +8,8 @@ import subprocess
 import sys
 import time
 
-from mount_cluster import IS_CONTROL, MIB, Cluster, exit_with_verdict, pause_processes
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, MIB, exit_with_verdict
 
 HOLDER_PROGRAM = """
 import fcntl, os, sys
@@ -34,7 +35,7 @@ def run_lister(path, is_stopped):
         os.listdir(path)
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount = cluster.start_mount("a")
     path = mount / "data"
     path.write_bytes(b"x" * MIB)
@@ -42,7 +43,7 @@ with Cluster() as cluster:
         [sys.executable, "-c", HOLDER_PROGRAM, path], stdin=subprocess.PIPE, stdout=subprocess.PIPE
     )
     holder.stdout.readline()
-    with pause_processes([cluster.mount_processes[mount].pid]):
+    with cluster.pause(mount.name):
         time.sleep(24)
     time.sleep(3)
     if IS_CONTROL:
@@ -59,7 +60,7 @@ with Cluster() as cluster:
     failure_count = 0
     for _ in range(12):
         start_time = time.monotonic()
-        result = cluster.run_command("remount", mount, check=False)
+        result = cluster.run("remount", mount, check=False)
         failure_count += result.returncode != 0
         print(f"remount: expected exit code 0, got {result.returncode}", result.stderr.strip(),
               f"after {time.monotonic() - start_time:.1f} s")

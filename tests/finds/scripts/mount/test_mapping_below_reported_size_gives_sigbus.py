@@ -12,7 +12,8 @@ import os
 import resource
 import time
 
-from mount_cluster import IS_CONTROL, MIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, MIB, exit_with_verdict
 
 DURATION_S = 20
 READER_COUNT = 3
@@ -42,7 +43,7 @@ def follow_with_mapping(path, deadline):
         time.sleep(0.001)
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount_a, mount_b = cluster.start_mount("a"), cluster.start_mount("b")
     (mount_a / "log").write_bytes(b"x")
     deadline, results = time.monotonic() + DURATION_S, multiprocessing.Queue()

@@ -9,7 +9,9 @@ import multiprocessing
 import os
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict, pause_processes
+from harness.local_cluster import LocalCluster
+from harness.processes import pause_processes
+from harness.script import IS_CONTROL, exit_with_verdict
 
 
 def serve_reads(path, connection):
@@ -18,7 +20,7 @@ def serve_reads(path, connection):
             connection.send(mapping[0])
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     reader_mount, writer_mount = cluster.start_mount("a"), cluster.start_mount("b")
     (writer_mount / "file").write_bytes(bytes(1 << 20))
     time.sleep(1)
@@ -36,13 +38,13 @@ with Cluster() as cluster:
         descriptor = os.open(writer_mount / "file", os.O_WRONLY)
     reader_mount_pid = cluster.mount_processes[reader_mount].pid
     stale_reads = []
-    mount_pause = pause_processes([reader_mount_pid])
+    mount_pause = pause_processes(reader_mount_pid)
     mount_pause.__enter__()
     time.sleep(3.5)
     if not IS_CONTROL:
         descriptor = os.open(writer_mount / "file", os.O_WRONLY)
     os.pwrite(descriptor, b"\0", 0)
-    with pause_processes(cluster.list_daemon_pids("metadata")):
+    with pause_processes(*cluster.list_daemon_pids("metadata")):
         mount_pause.__exit__(None, None, None)
         time.sleep(9)
         for value in range(1, 6):

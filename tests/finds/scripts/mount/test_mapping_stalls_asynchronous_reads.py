@@ -13,7 +13,8 @@ import struct
 import sys
 import time
 
-from mount_cluster import IS_CONTROL, KIB, MIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, KIB, MIB, exit_with_verdict
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 SYS_IO_SETUP, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 206, 208, 209
@@ -73,7 +74,7 @@ def measure_read_latencies(path):
     return latencies
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount_a, mount_b = cluster.start_mount("a"), cluster.start_mount("b")
     (mount_b / "input").write_bytes(os.urandom(4 * MIB))
     neighbor = multiprocessing.Process(target=update_progress_file, args=(mount_a, mount_b))

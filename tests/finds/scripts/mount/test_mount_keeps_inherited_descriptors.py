@@ -8,19 +8,21 @@ import signal
 import subprocess
 from pathlib import Path
 
-from mount_cluster import FAIRFS, IS_CONTROL, Cluster, exit_with_verdict
+from harness.build import PROGRAM
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
-with Cluster() as cluster, contextlib.ExitStack() as cleanup:
+with LocalCluster() as cluster, contextlib.ExitStack() as cleanup:
     first, second, lock = (cluster.directory / name for name in ("first", "second", "lock"))
     for mount_point in (first, second):
         mount_point.mkdir()
-        cleanup.callback(cluster.run_command, "umount", "--force", mount_point, check=False)
-    subprocess.run(["flock", *["--close"] * IS_CONTROL, lock, FAIRFS, "mount", first],
+        cleanup.callback(cluster.run, "umount", "--force", mount_point, check=False)
+    subprocess.run(["flock", *["--close"] * IS_CONTROL, lock, PROGRAM, "mount", first],
                    env=cluster.environment, check=True, timeout=60)
     lock_status = subprocess.run(["flock", "--timeout", "5", lock, "true"]).returncode
     print(f"the next flock: expected status 0, got {lock_status}")
     redirection = ">/dev/null 2>&1" if IS_CONTROL else ">&- 2>&-"
-    process = subprocess.Popen(["sh", "-c", f'exec "$0" mount "$1" {redirection}', FAIRFS, second],
+    process = subprocess.Popen(["sh", "-c", f'exec "$0" mount "$1" {redirection}', PROGRAM, second],
                                env=cluster.environment)
     try:
         mount_status = process.wait(20)

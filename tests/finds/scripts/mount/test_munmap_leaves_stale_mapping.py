@@ -8,7 +8,8 @@ import multiprocessing
 import os
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 TIMEOUT_S = 30
 LIBC = ctypes.CDLL(None)
@@ -44,7 +45,7 @@ def count_stale_loads(writer_file, reader_file):
     return stale_count
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     paths = [cluster.start_mount(name) / "file" for name in "abc"]
     paths[0].write_bytes(bytes(2 * mmap.PAGESIZE))
     stop_event = multiprocessing.Event()

@@ -14,7 +14,8 @@ import random
 import struct
 import time
 
-from mount_cluster import IS_CONTROL, KIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, KIB, exit_with_verdict
 
 SIZE = 64 * KIB
 DURATION = 60
@@ -53,7 +54,7 @@ def read_with_aio(descriptor):
     return struct.unpack("QQqq", event.raw)[2]
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     writer_mount, reader_mount = cluster.start_mount("a"), cluster.start_mount("b")
     connection, writer_connection = multiprocessing.Pipe()
     writer = multiprocessing.Process(target=write_files, args=(writer_mount, writer_connection), daemon=True)

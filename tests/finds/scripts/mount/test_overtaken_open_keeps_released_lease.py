@@ -11,17 +11,18 @@ import mmap
 import os
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict, pause_processes
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 OLD_DATA, NEW_DATA, LINE = b"old\n", b"NEW\nline of B\n", b"line of A\n"
 
-with Cluster() as cluster, concurrent.futures.ThreadPoolExecutor() as pool:
+with LocalCluster() as cluster, concurrent.futures.ThreadPoolExecutor() as pool:
     first_path, second_path, third_path = (cluster.start_mount(name) / "file" for name in "abc")
     second_path.write_bytes(OLD_DATA)
     idle_reader = os.open(third_path, os.O_RDONLY)
     second_path.chmod(0o664)  # C keeps the contents lease, and loses the inode lease.
     time.sleep(1.5)
-    with pause_processes([cluster.mount_processes[third_path.parent].pid]):
+    with cluster.pause(third_path.parent.name):
         pending_open = pool.submit(os.open, first_path, os.O_RDWR)
         time.sleep(0.2)
         if not IS_CONTROL:

@@ -5,11 +5,12 @@
 import os
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 USER_ID = 60001
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     paths = [cluster.start_mount(name) / "data" for name in ("m0", "m1")]
     errors = []
     with open(paths[0], "w") as file:

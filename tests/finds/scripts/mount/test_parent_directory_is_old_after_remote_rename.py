@@ -6,9 +6,10 @@ process reads ../state by a relative path. There is no fault. With --control the
 import os
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     first_mount, second_mount = cluster.start_mount("a"), cluster.start_mount("b")
     for name in ("running", "done"):
         (second_mount / name).mkdir()

@@ -6,9 +6,10 @@ No calls overlap. With --control, the old `current` moves beside `job` and not i
 import os
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     node_a, node_b = [cluster.start_mount(name) for name in "ab"]
     for name in ("job", "current"):
         (node_a / name).mkdir()

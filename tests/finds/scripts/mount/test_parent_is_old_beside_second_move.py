@@ -9,7 +9,8 @@ import os
 import random
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 PARENT_COUNT = 800
 
@@ -22,7 +23,7 @@ def move_job(mount, completed_index, lock):
         time.sleep(random.random() * 0.02)
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     node_a, node_b = [cluster.start_mount(name) for name in "ab"]
     indices_by_inode = {}
     for parent_index in range(PARENT_COUNT):

@@ -12,7 +12,8 @@ import multiprocessing
 import os
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 NODE_COUNT = 3
 WORKER_COUNT = int(os.environ.get("WORKER_COUNT", 4))
@@ -48,7 +49,7 @@ def list_jobs(mount):
         time.sleep(0.05)
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mounts = [cluster.start_mount(f"node{index}") for index in range(NODE_COUNT)]
     for node_index in range(NODE_COUNT):
         (mounts[0] / str(node_index)).mkdir()

@@ -6,11 +6,12 @@ import os
 import subprocess
 from pathlib import Path
 
-from mount_cluster import IS_CONTROL, MIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, MIB, exit_with_verdict
 
 IORING_SETUP_SQPOLL = 2
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     path, program = cluster.start_mount("a") / "data", cluster.directory / "ring_batch"
     subprocess.run(["cc", "-o", program, Path(__file__).with_name("ring_batch.c")], check=True)
     path.write_bytes(b"x" * MIB)

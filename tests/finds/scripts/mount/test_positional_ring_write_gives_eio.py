@@ -8,12 +8,13 @@ import errno
 import itertools
 import os
 
-from mount_cluster import IS_CONTROL, KIB, MIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, KIB, MIB, exit_with_verdict
 from ring_calls import Ring, build_library
 
 DATA = b"n" * 512 * KIB
 outcomes, error_count = collections.Counter(), 0
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mounts = [cluster.start_mount(name) for name in "ab"]
     ring = Ring(build_library(cluster.directory), is_wrapped=not IS_CONTROL)
     for index in range(10):

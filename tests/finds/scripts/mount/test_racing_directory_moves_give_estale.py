@@ -9,7 +9,8 @@ import multiprocessing
 import os
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 DURATION_S = 15
 
@@ -29,7 +30,7 @@ def move_token(mount):
     return counts
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mounts = [cluster.start_mount(name) for name in "abc"]
     for name in ("free", "held"):
         (mounts[0] / name).mkdir()

@@ -5,9 +5,10 @@ With --control, the read is complete before the truncation.
 import subprocess
 from pathlib import Path
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     program, source = cluster.directory / "ring_short_read", Path(__file__).with_name("ring_short_read.c")
     subprocess.run(["gcc", "-O1", "-o", program, source, "-luring"], check=True)
     path = cluster.start_mount("a") / "data"

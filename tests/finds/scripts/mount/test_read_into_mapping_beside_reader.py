@@ -13,7 +13,8 @@ import sys
 import tempfile
 import time
 
-from mount_cluster import IS_CONTROL, KIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, KIB, exit_with_verdict
 
 SIZE = (1000 if "--ring" in sys.argv else 256) * KIB
 IS_LIGHT = "--light" in sys.argv  # One reader with 10 reads per second; stops at the first error.
@@ -47,7 +48,7 @@ def read_source(mapping, offset):
     return result
 
 
-with Cluster(disk_size="256MiB") as cluster, tempfile.NamedTemporaryFile(dir=".") as local_file:
+with LocalCluster(disk_size="256MiB") as cluster, tempfile.NamedTemporaryFile(dir=".") as local_file:
     node_a, node_b = [cluster.start_mount(name) for name in "ab"]
     source_data, source_path, flags = random.randbytes(2 * SIZE), local_file.name, os.O_DIRECT
     if "--other-mount" in sys.argv:

@@ -10,7 +10,8 @@ import multiprocessing
 import os
 import time
 
-from mount_cluster import IS_CONTROL, MIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, MIB, exit_with_verdict
 
 SIZE = 4 * MIB
 READ_SIZE = 2 * MIB
@@ -35,7 +36,7 @@ def count_wrong_pages(data, expected):
     )
 
 
-with Cluster("--disk-model") as cluster:
+with LocalCluster(options=["--disk-model"]) as cluster:
     first_mount, second_mount = cluster.start_mount("a"), cluster.start_mount("b")
     expected = os.urandom(SIZE)
     wrong_page_total = 0

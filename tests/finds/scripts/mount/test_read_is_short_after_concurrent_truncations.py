@@ -8,11 +8,12 @@ import concurrent.futures
 import os
 import time
 
-from mount_cluster import IS_CONTROL, KIB, MIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, KIB, MIB, exit_with_verdict
 
 ROUND_COUNT = 15
 
-with Cluster() as cluster, concurrent.futures.ThreadPoolExecutor(1 if IS_CONTROL else 2) as pool:
+with LocalCluster() as cluster, concurrent.futures.ThreadPoolExecutor(1 if IS_CONTROL else 2) as pool:
     mount_points = [cluster.start_mount(name) for name in "ab"]
     short_count = 0
     for name in (f"file{index}" for index in range(ROUND_COUNT)):

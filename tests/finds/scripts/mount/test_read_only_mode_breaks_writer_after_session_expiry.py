@@ -9,7 +9,8 @@ import multiprocessing
 import os
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict, pause_processes
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 USER_ID = 54321
 
@@ -25,7 +26,7 @@ def serve_writes(path, connection):
             connection.send(error.strerror)
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     writer_mount, reader_mount = cluster.start_mount("a"), cluster.start_mount("b")
     (writer_mount / "directory").mkdir()
     (writer_mount / "directory").chmod(0o777)
@@ -40,7 +41,7 @@ with Cluster() as cluster:
         return connection.recv()
 
     assert write_data(b"old", 0) == 3
-    with pause_processes([cluster.mount_processes[writer_mount].pid]):
+    with cluster.pause(writer_mount.name):
         time.sleep(25)
     time.sleep(2)
     extension_result = write_data(b"end", 1 << 30)

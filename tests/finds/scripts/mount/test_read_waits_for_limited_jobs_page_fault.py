@@ -8,7 +8,8 @@ import subprocess
 import sys
 import time
 
-from mount_cluster import IS_CONTROL, MIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, MIB, exit_with_verdict
 
 MAX_WAIT_S = 2
 MAPPING_PROGRAM = """
@@ -18,10 +19,10 @@ for offset in range(0, len(mapping), 4096):
     mapping[offset]
 """
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     path_a, path_b = [cluster.start_mount(name) / "data" for name in "ab"]
     path_a.write_bytes(b"x" * 8 * MIB)
-    cluster.run_command("job", "set", "limited", "--limit", "64KiB")
+    cluster.run("job", "set", "limited", "--limit", "64KiB")
     time.sleep(3)  # The storage servers must have the limit before the first page fault.
     writer = os.open(path_b, os.O_WRONLY)
     reader = os.open(path_a, os.O_RDONLY if IS_CONTROL else os.O_RDWR)

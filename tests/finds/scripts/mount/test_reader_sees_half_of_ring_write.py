@@ -6,14 +6,15 @@ import collections
 import os
 import time
 
-from mount_cluster import IS_CONTROL, MIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, MIB, exit_with_verdict
 from ring_calls import Ring, build_library
 
 UNIT_COUNT = 150
 lengths = collections.Counter()
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount_a, mount_b = (cluster.start_mount(name) for name in "ab")
-    cluster.run_command("layout", "set", "/", "--stripe-unit", MIB)
+    cluster.run("layout", "set", "/", "--stripe-unit", MIB)
     library = build_library(cluster.directory)
     (mount_a / "file").touch()
     if (pid := os.fork()) == 0:

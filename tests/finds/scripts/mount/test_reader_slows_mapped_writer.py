@@ -5,7 +5,8 @@ import os
 import sys
 import time
 
-from mount_cluster import IS_CONTROL, MIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, MIB, exit_with_verdict
 
 SIZE = 16 * MIB
 DURATION_S = 18
@@ -26,7 +27,7 @@ def run_writer(path, ready):
 
 
 stride = int(os.environ.get("STRIDE", 64))
-with Cluster(disk_size="512MiB") as cluster:
+with LocalCluster(disk_size="512MiB") as cluster:
     mounts = [cluster.start_mount(name) for name in "ab"]
     (mounts[0] / "data").write_bytes(bytes(SIZE))
     ready = multiprocessing.Event()
@@ -47,5 +48,5 @@ with Cluster(disk_size="512MiB") as cluster:
           f"last {times[-3:]}; expected under 2 s")
     reader.close()
     writer.join(30)
-    print(*(cluster.directory / "a.log").read_text().splitlines()[-3:], sep="\n")
+    print(*cluster.read_log("a").splitlines()[-3:], sep="\n")
 exit_with_verdict(max(times) > 2)

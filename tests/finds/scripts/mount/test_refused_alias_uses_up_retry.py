@@ -7,7 +7,8 @@ import multiprocessing
 import os
 import sys
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 CALL_COUNT = 30
 
@@ -18,7 +19,7 @@ def rename_unrelated_file(root):
             os.rename(root / source / "file", root / destination / "file")
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     local, remote = cluster.start_mount("local"), cluster.start_mount("remote")
     errors, created_name = collections.Counter(), "other" if IS_CONTROL else "model"
     for name in "xy":

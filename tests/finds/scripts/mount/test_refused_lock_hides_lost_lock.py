@@ -8,15 +8,16 @@ import fcntl
 import os
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict, pause_processes
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount_a, mount_b = cluster.start_mount("a"), cluster.start_mount("b")
     (mount_a / "file").write_bytes(b"-")
     with open(mount_a / "file", "r+b", 0) as locker, open(mount_a / "file", "r+b", 0) as writer:
         with open(mount_b / "file", "r+b", 0) as new_holder:
             fcntl.lockf(locker, fcntl.LOCK_EX)
-            with pause_processes([cluster.mount_processes[mount_a].pid]):
+            with cluster.pause(mount_a.name):
                 fcntl.lockf(new_holder, fcntl.LOCK_EX)
                 new_holder.write(b"B")
             time.sleep(2)

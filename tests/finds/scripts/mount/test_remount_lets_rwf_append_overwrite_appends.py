@@ -10,7 +10,8 @@ import os
 import random
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 DURATION = 35
 WRITER_COUNT = 6
@@ -30,7 +31,7 @@ def append_lines(path, writer_index, acknowledged_counts, is_stopped):
         time.sleep(random.random() * 0.03)
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount_points = [cluster.start_mount(name) for name in "abc"]
     (mount_points[0] / "log").touch()
     acknowledged_counts, is_stopped = multiprocessing.RawArray("i", WRITER_COUNT), multiprocessing.RawValue(
@@ -52,7 +53,7 @@ with Cluster() as cluster:
     ):
         time.sleep(0.5)
         if not IS_CONTROL:
-            cluster.run_command("remount", mount_point)
+            cluster.run("remount", mount_point)
             remount_count += 1
     is_stopped.value = True
     for writer in writers:

@@ -6,7 +6,8 @@ import os
 import threading
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 THREAD_COUNT = 8
 REMOUNT_COUNT = 40
@@ -21,7 +22,7 @@ def change_modes(local_path, remote_path):
 
 
 is_stopping = threading.Event()
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mounts = [cluster.start_mount(name) for name in ("m0", "m1")]
     threads = [
         threading.Thread(target=change_modes, args=[mount / f"f{index}" for mount in mounts], daemon=True)
@@ -32,7 +33,7 @@ with Cluster() as cluster:
     for number in range(1, REMOUNT_COUNT + 1):
         time.sleep(0.5)
         start_time = time.monotonic()
-        result = cluster.run_command("remount", mounts[0], check=False)
+        result = cluster.run("remount", mounts[0], check=False)
         if result.returncode != 0:
             break
     print(f"remount {number}: expected status 0, got {result.returncode} "

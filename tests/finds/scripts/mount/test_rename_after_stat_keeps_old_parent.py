@@ -7,7 +7,8 @@ name in between.
 import os
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 
 def move_job_on_both_nodes(mounts, case_name):
@@ -52,7 +53,7 @@ def check_second_rename(mounts):
     return True
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount_points = [cluster.start_mount(name) for name in "ab"]
     results = [check_parent(mount_points), check_second_rename(mount_points)]
 exit_with_verdict(not all(results))

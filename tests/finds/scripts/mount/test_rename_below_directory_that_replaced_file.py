@@ -6,7 +6,8 @@ import os
 import subprocess
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 
 def run_rename(tool, source, destination):
@@ -21,7 +22,7 @@ def run_rename(tool, source, destination):
 
 
 failure_count = 0
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mounts = [cluster.start_mount(name) for name in "ab"]
     for old_type in ("file", "symlink", "directory"):
         for tool_name in ("rename", "mv"):

@@ -5,10 +5,11 @@ Nothing runs concurrently. --control omits the stat.
 import os
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 failure_count = 0
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mounts = [cluster.start_mount(name) for name in "ab"]
     for index, probed_path in enumerate(("running/job", "running/job/stop", "running/job/output") * 2):
         root_a, root_b = (mount / str(index) for mount in mounts)

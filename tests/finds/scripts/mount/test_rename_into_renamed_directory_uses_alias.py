@@ -6,7 +6,8 @@ with renameat. No calls overlap. With --control, node b calls stat on another na
 import os
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 NAMES = [".", "old", "job", "archive"]
 
@@ -51,7 +52,7 @@ def check_grandparent(mounts):
     return contents == expected_contents
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount_points = [cluster.start_mount(name) for name in "ab"]
     results = [check_second_rename(mount_points), check_grandparent(mount_points)]
 exit_with_verdict(not all(results))

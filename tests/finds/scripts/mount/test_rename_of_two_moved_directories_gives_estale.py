@@ -4,9 +4,10 @@ All calls are sequential. With --control, the other node moves only the source.
 """
 import os
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount_a, mount_b = cluster.start_mount("a"), cluster.start_mount("b")
     errors = []
     for index in range(5):

@@ -7,7 +7,8 @@ again after A has written and closed version 3. With --control, B waits 2 s befo
 import subprocess
 import time
 
-from mount_cluster import IS_CONTROL, MIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, MIB, exit_with_verdict
 
 VERSIONS = {1: b"1" * MIB, 2: b"2" * MIB, 3: b"3" * (MIB + 1000)}
 
@@ -18,7 +19,7 @@ def describe_data(data):
     )
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     writer_mount, reader_mount = cluster.start_mount("a"), cluster.start_mount("b")
 
     def write_version(number):

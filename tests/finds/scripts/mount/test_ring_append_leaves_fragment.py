@@ -11,7 +11,8 @@ import subprocess
 import time
 from pathlib import Path
 
-from mount_cluster import IS_CONTROL, KIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, KIB, exit_with_verdict
 
 LETTERS = "ab"
 CASES = [
@@ -42,7 +43,7 @@ def run_appends(program, paths, modes, lengths, delay):
 
 
 is_bug_shown = False
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mounts = [cluster.start_mount(name) for name in LETTERS]
     program = cluster.directory / "ring_records"
     subprocess.run(["cc", "-o", program, Path(__file__).with_name("ring_records.c"), "-luring"], check=True)

@@ -3,10 +3,15 @@ other appends.
 
 --control uses a queue that is large enough to reuse no entry. An append that fails does not count.
 """
-from mount_cluster import Cluster, IS_CONTROL, Path, exit_with_verdict, subprocess, time
+import subprocess
+import time
+from pathlib import Path
+
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 acknowledged_count = lost_count = 0
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mounts = [cluster.start_mount(name) for name in "abc"]
     program = cluster.directory / "ring_append"
     subprocess.run(["cc", "-o", program, Path(__file__).with_name("ring_append.c"), "-luring"], check=True)

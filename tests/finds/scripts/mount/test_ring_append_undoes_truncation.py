@@ -7,11 +7,12 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from mount_cluster import IS_CONTROL, KIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, KIB, exit_with_verdict
 from ring_calls import Ring, build_library
 
 outcomes = collections.Counter()
-with Cluster() as cluster, ThreadPoolExecutor(1) as executor:
+with LocalCluster() as cluster, ThreadPoolExecutor(1) as executor:
     mount_a, mount_b = (cluster.start_mount(name) for name in "ab")
     ring = Ring(build_library(cluster.directory), is_wrapped=not IS_CONTROL)
     for index in range(200):

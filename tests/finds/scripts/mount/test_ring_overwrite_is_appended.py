@@ -3,9 +3,13 @@ registered file.
 
 --control writes the other file without RWF_APPEND. The documented EAGAIN does not count as the bug.
 """
-from mount_cluster import Cluster, IS_CONTROL, Path, exit_with_verdict, subprocess
+import subprocess
+from pathlib import Path
 
-with Cluster() as cluster:
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
+
+with LocalCluster() as cluster:
     mount_a, mount_b = cluster.start_mount("a"), cluster.start_mount("b")
     program = cluster.directory / "ring_write"
     subprocess.run(["cc", "-o", program, Path(__file__).with_name("ring_write.c"), "-luring"], check=True)

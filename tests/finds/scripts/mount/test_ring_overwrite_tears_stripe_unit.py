@@ -8,14 +8,15 @@ import errno
 import itertools
 import os
 
-from mount_cluster import IS_CONTROL, KIB, MIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, KIB, MIB, exit_with_verdict
 from ring_calls import Ring, build_library
 
 OLD_DATA, NEW_DATA = bytes(128 * KIB) + b"b" * 4 * KIB, b"a" * 256 * KIB
 outcomes, torn_count = collections.Counter(), 0
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mounts = [cluster.start_mount(name) for name in "ab"]
-    cluster.run_command("layout", "set", "/", "--stripe-unit", MIB)
+    cluster.run("layout", "set", "/", "--stripe-unit", MIB)
     ring = Ring(build_library(cluster.directory), is_wrapped=not IS_CONTROL)
     for index, flags in enumerate([0, os.O_DIRECT] * 10):
         first, second = (os.open(mount / f"f{index}", os.O_RDWR | os.O_CREAT | flags) for mount in mounts)

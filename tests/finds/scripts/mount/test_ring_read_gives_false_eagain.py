@@ -1,10 +1,14 @@
 """io_uring reads into heap memory give EAGAIN while a thread syncs an unrelated mapping. --control has no
 msync.
 """
-from mount_cluster import Cluster, IS_CONTROL, MIB, Path, exit_with_verdict, subprocess
+import subprocess
+from pathlib import Path
+
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, MIB, exit_with_verdict
 
 MODES = ["concurrent,small,async,rounds", "concurrent,select,async,rounds"]
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount = cluster.start_mount("a")
     program = cluster.directory / "ring_read"
     subprocess.run(["cc", "-o", program, Path(__file__).with_name("ring_read.c"), "-luring"], check=True)

@@ -8,11 +8,12 @@ eventfd-linked: a read is linked to a timeout, and its thread waits in read(2) o
 import subprocess
 from pathlib import Path
 
-from mount_cluster import IS_CONTROL, MIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, MIB, exit_with_verdict
 
 CASES = [("wrap", "-small", 5 * MIB // 2 + 100), ("batch", "-other", 100), ("eventfd-linked", "-enter", 100)]
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     program, source = cluster.directory / "ring_short_read", Path(__file__).with_name("ring_short_read.c")
     subprocess.run(["gcc", "-O1", "-o", program, source, "-luring"], check=True)
     path = cluster.start_mount("a") / "data"

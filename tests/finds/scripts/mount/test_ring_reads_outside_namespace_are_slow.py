@@ -1,20 +1,15 @@
 """io_uring reads from outside the mount's PID namespace. --control mounts in the reader's namespace."""
 import ctypes
 import os
-import subprocess
 import time
-from pathlib import Path
 
-from mount_cluster import FAIRFS, IS_CONTROL, Cluster, exit_with_verdict, wait_until
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 from ring_calls import Ring, build_library
 
-with Cluster() as cluster:
-    mount = cluster.directory / "a"
-    mount.mkdir()
+with LocalCluster() as cluster:
     prefix = [] if IS_CONTROL else ["unshare", "--pid", "--fork", "--kill-child"]
-    cluster.mount_processes[mount] = subprocess.Popen([*prefix, FAIRFS, "mount", "--foreground", mount],
-                                                      env=cluster.environment, stderr=subprocess.DEVNULL)
-    wait_until(lambda: f" {mount} " in Path("/proc/self/mounts").read_text(), timeout=30)
+    mount = cluster.start_mount("a", prefix=prefix, is_warm=False)
     ring = Ring(build_library(cluster.directory), is_wrapped=True)
     (mount / "f").write_bytes(bytes(4096 * 300 + 5))
     buffer = ctypes.create_string_buffer(4096)

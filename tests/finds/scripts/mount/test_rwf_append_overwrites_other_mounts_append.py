@@ -10,7 +10,8 @@ import subprocess
 import sys
 import time
 
-from mount_cluster import IS_CONTROL, KIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, KIB, exit_with_verdict
 
 BLOCK_SIZE = 512 * KIB
 BLOCK_COUNT = 200
@@ -26,8 +27,8 @@ sys.stdin.read()
 os.close(descriptor)
 """
 
-with Cluster() as cluster:
-    cluster.run_command("job", "set", "limited", "--limit", "10MiB/s")
+with LocalCluster() as cluster:
+    cluster.run("job", "set", "limited", "--limit", "10MiB/s")
     first_mount, second_mount = cluster.start_mount("a", "-o", "write_behind=256MiB"), cluster.start_mount(
         "b"
     )

@@ -1,7 +1,12 @@
 """An appender's SEEK_END gives 2^62 in a lazily unmounted mount. --control leaves out the unmount."""
-from mount_cluster import Cluster, IS_CONTROL, exit_with_verdict, os, subprocess, time
+import os
+import subprocess
+import time
 
-with Cluster() as cluster:
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
+
+with LocalCluster() as cluster:
     mount_a, mount_b = cluster.start_mount("a"), cluster.start_mount("b")
     (mount_b / "log").write_bytes(b"a" * 1000)
     os.chdir(mount_a)

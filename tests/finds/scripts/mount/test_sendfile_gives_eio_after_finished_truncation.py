@@ -10,7 +10,8 @@ import multiprocessing
 import os
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 FILE_COUNT = 150
 READER_COUNT = 3
@@ -32,7 +33,7 @@ def read_with_sendfile(directory, current_index, results):
     results.put(counts)
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount_a, mount_b = cluster.start_mount("a"), cluster.start_mount("b")
     for index in range(FILE_COUNT):
         descriptor = os.open(mount_a / str(index), os.O_WRONLY | os.O_CREAT)

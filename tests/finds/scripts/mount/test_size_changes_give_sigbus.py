@@ -12,7 +12,8 @@ import sys
 import time
 
 from mappings import Mapping
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 MIN_SIZE = 4608
 LOAD_SECONDS = 45
@@ -33,7 +34,7 @@ def run_role(role, path):
         time.sleep(random.random() * 0.004)
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     paths = {name: cluster.start_mount(name) / "file" for name in "ab"}
     paths["a"].write_bytes(b"h" * MIN_SIZE)
     roles = [("a", "store"), ("b", "store"), ("a", "truncate")] + [("b", "truncate")] * (not IS_CONTROL)
@@ -54,5 +55,5 @@ with Cluster() as cluster:
         process.kill()
     for process in processes:
         process.join(4)
-    print(*(cluster.directory / "a.log").read_text().splitlines()[-2:], sep="\n")
+    print(*cluster.read_log("a").splitlines()[-2:], sep="\n")
 exit_with_verdict(exit_code is not None)

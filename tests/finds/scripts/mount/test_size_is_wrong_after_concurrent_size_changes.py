@@ -9,7 +9,8 @@ import os
 import random
 import time
 
-from mount_cluster import IS_CONTROL, MIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, MIB, exit_with_verdict
 
 DURATION = 60
 CASES = [
@@ -98,7 +99,7 @@ def run_case(mount_points, case, results):
     results.put((case, wrong_count, round_count))
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount_points = [cluster.start_mount(name) for name in "ab"]
     results = multiprocessing.Queue()
     drivers = [multiprocessing.Process(target=run_case, args=(mount_points, case, results)) for case in CASES]

@@ -8,7 +8,9 @@ import concurrent.futures
 import os
 import time
 
-from mount_cluster import IS_CONTROL, MIB, Cluster, exit_with_verdict, pause_processes
+from harness.local_cluster import LocalCluster
+from harness.processes import pause_processes
+from harness.script import IS_CONTROL, MIB, exit_with_verdict
 
 CASES = {
     "pwrite_then_ftruncate": (lambda descriptor: os.pwrite(descriptor, b"a", 9999), 5000),
@@ -16,7 +18,7 @@ CASES = {
     "ftruncate_then_ftruncate": (lambda descriptor: os.ftruncate(descriptor, 5000), 10000),
 }
 
-with Cluster() as cluster, concurrent.futures.ThreadPoolExecutor() as pool:
+with LocalCluster() as cluster, concurrent.futures.ThreadPoolExecutor() as pool:
     mount_points = [cluster.start_mount(name) for name in "abc"]
     sink = os.open(os.devnull, os.O_WRONLY)
     is_wrong = False
@@ -27,7 +29,7 @@ with Cluster() as cluster, concurrent.futures.ThreadPoolExecutor() as pool:
             for mount_point, flags in zip(mount_points, (os.O_RDWR, os.O_RDWR, os.O_RDONLY))
         ]
         time.sleep(1.5)
-        with pause_processes([] if IS_CONTROL else [cluster.mount_processes[mount_points[2]].pid]):
+        with pause_processes(*([] if IS_CONTROL else [cluster.mount_processes[mount_points[2]].pid])):
             calls = [pool.submit(first_call, descriptors[0])]
             time.sleep(0.2)
             calls.append(pool.submit(os.ftruncate, descriptors[1], expected_size))

@@ -11,7 +11,8 @@ import subprocess
 import sys
 import time
 
-from mount_cluster import IS_CONTROL, MIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, MIB, exit_with_verdict
 
 SIZE, PAGE_SIZE = 32 * MIB, 4096
 
@@ -24,19 +25,19 @@ def map_file(path):
 
 
 def start_checkpoint(cluster, mount):
-    cluster.run_command("job", "set", "ocean", "--weight", "30")
+    cluster.run("job", "set", "ocean", "--weight", "30")
     command = ["fio", "--name=c", f"--directory={mount}", "--rw=write", "--bs=4M", "--size=8M", "--numjobs=8"]
     command += ["--thread", "--time_based", "--runtime=40"]
     return subprocess.Popen(command, env=dict(os.environ, FAIRFS_JOB="ocean"), stdout=subprocess.DEVNULL)
 
 
-with Cluster("--disk-model", disk_size="256MiB") as cluster:
+with LocalCluster(disk_size="256MiB", options=["--disk-model"]) as cluster:
     mount_a, mount_b = cluster.start_mount("a"), cluster.start_mount("b")
     expected = os.urandom(SIZE)
     (mount_b / "source").write_bytes(expected)
     (mount_b / "destination").write_bytes(b"\1" * SIZE)
     if "--limit" in sys.argv:
-        cluster.run_command("job", "set", "user.0", "--limit", "8MiB/s")
+        cluster.run("job", "set", "user.0", "--limit", "8MiB/s")
     writers = [] if "--limit" in sys.argv else [start_checkpoint(cluster, mount_b)]
     time.sleep(4)
     mapper = multiprocessing.Process(target=map_file, args=(mount_a / "destination",))

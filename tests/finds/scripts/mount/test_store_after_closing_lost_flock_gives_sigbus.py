@@ -8,7 +8,8 @@ import mmap
 import os
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict, pause_processes
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 PROCESS_COUNT = 20
 
@@ -29,7 +30,7 @@ def run_holder(path, ready_descriptor, resume_descriptor):
     mapping.flush()
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mount = cluster.start_mount("a")
     ready, resume = os.pipe(), os.pipe()
     for index in range(PROCESS_COUNT):
@@ -41,7 +42,7 @@ with Cluster() as cluster:
             finally:
                 os._exit(exit_code)
         os.read(ready[0], 1)
-    with pause_processes([cluster.mount_processes[mount].pid]):
+    with cluster.pause(mount.name):
         time.sleep(24)
     time.sleep(3)
     exit_codes = collections.Counter()

@@ -9,7 +9,8 @@ import subprocess
 import sys
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 FIRST_LINE, SECOND_LINE = b"line of A\n", b"line of B\n"
 LIMITED_JOB = f"""
@@ -24,8 +25,8 @@ print(flush=True)
 assert os.pwritev(log, [{FIRST_LINE}], 0, {0 if IS_CONTROL else os.RWF_APPEND}) == {len(FIRST_LINE)}
 """
 
-with Cluster(server_count=2) as cluster:
-    cluster.run_command("job", "set", "limited", "--limit", "10MiB/s")
+with LocalCluster(server_count=2) as cluster:
+    cluster.run("job", "set", "limited", "--limit", "10MiB/s")
     first_mount, second_mount = cluster.start_mount("a"), cluster.start_mount("b")
     limited_job = subprocess.Popen(
         [sys.executable, "-c", LIMITED_JOB, first_mount / "log"],

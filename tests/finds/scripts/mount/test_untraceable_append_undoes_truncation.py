@@ -7,13 +7,14 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from mount_cluster import IS_CONTROL, KIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, KIB, exit_with_verdict
 
 PR_SET_DUMPABLE, PR_CAPBSET_DROP, CAP_SYS_PTRACE = 4, 24, 19
 LIBC = ctypes.CDLL(None)
 
 failure_count = 0
-with Cluster() as cluster, ThreadPoolExecutor(1) as executor:
+with LocalCluster() as cluster, ThreadPoolExecutor(1) as executor:
     if not IS_CONTROL:
         LIBC.prctl(PR_CAPBSET_DROP, CAP_SYS_PTRACE, 0, 0, 0)
     LIBC.prctl(PR_SET_DUMPABLE, 0, 0, 0, 0)

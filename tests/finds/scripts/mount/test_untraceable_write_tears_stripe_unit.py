@@ -11,7 +11,8 @@ import itertools
 import os
 import time
 
-from mount_cluster import IS_CONTROL, KIB, MIB, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, KIB, MIB, exit_with_verdict
 
 PR_SET_DUMPABLE, PR_CAPBSET_DROP, CAP_SYS_PTRACE = 4, 24, 19
 LIBC = ctypes.CDLL(None)
@@ -32,8 +33,8 @@ def list_runs(data):
     return [(chr(byte), len(list(run))) for byte, run in itertools.groupby(data)]
 
 
-with Cluster() as cluster:
-    cluster.run_command("layout", "set", "/", "--stripe-unit", MIB)
+with LocalCluster() as cluster:
+    cluster.run("layout", "set", "/", "--stripe-unit", MIB)
     if not IS_CONTROL:
         LIBC.prctl(PR_CAPBSET_DROP, CAP_SYS_PTRACE, 0, 0, 0)
     LIBC.prctl(PR_SET_DUMPABLE, 0, 0, 0, 0)

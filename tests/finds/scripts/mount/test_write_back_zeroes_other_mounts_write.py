@@ -13,7 +13,8 @@ import random
 import sys
 import time
 
-from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, exit_with_verdict
 
 RECORD = b"P" * 64
 MAX_RECORD_COUNT = 20000
@@ -44,7 +45,7 @@ def mark_newest_record(path, record_count, is_stopped):
     assert LIBC.msync(address, MAX_SIZE, MS_SYNC) == 0
 
 
-with Cluster() as cluster:
+with LocalCluster() as cluster:
     mapper_mount, writer_mount = cluster.start_mount("a"), cluster.start_mount("b")
     record_count, is_stopped = multiprocessing.RawValue("q", 1), multiprocessing.RawValue("b", False)
     with open(writer_mount / "file", "wb") as file:

@@ -3,6 +3,8 @@ import shutil
 import signal
 import time
 
+from harness.files import compare_files, put_files
+
 KINDS = ("etcd", "metadata")
 
 
@@ -16,21 +18,21 @@ def restore_and_extend_log(cluster):
     for _ in range(3):
         cluster.add_server([128])
     cluster.bootstrap()
-    contents = cluster.put_files("files", 2, 1000)
+    contents = put_files(cluster, "files", 2, 1000)
     cluster.run("metadata", "backup", cluster.directory / "backup")
     time.sleep(6)  # The metadata servers flush every 5 s.
     cluster.stop_all()
     for index in (0, 1):
         remove_directories(cluster, f"etcd-{index}", f"metadata-{index}")
         (cluster.directory / f"etcd-{index}.bootstrap").write_text("token\n")
-        cluster.start("etcd", index)
+        cluster.start_daemon(f"etcd-{index}")
     cluster.run("metadata", "restore", cluster.directory / "backup")
     for index in (0, 1):
-        cluster.start("metadata", index)
+        cluster.start_daemon(f"metadata-{index}")
     cluster.start_all("storage")
     cluster.run("metadata", "attach")
     cluster.run("mkdir", *(f"/directory-{index}" for index in range(300)))
-    contents |= cluster.put_files("after-restore", 3, 1000)
+    contents |= put_files(cluster, "after-restore", 3, 1000)
     time.sleep(6)
     cluster.stop_all(signal.SIGKILL)
     return contents
@@ -46,6 +48,6 @@ def report_outcome(cluster, process, contents):
                 print(f"metadata server {index}: {line}")
     if exit_status != 0:
         return 1
-    differences = cluster.compare_files(contents)
+    differences = compare_files(cluster, contents)
     print(f"expected: all {len(contents)} files\ngot: {len(differences)} lost: {differences[:1]}")
     return 1 if differences else 0

@@ -3,6 +3,8 @@ import shutil
 import signal
 import time
 
+from harness.files import put_files
+
 KINDS = ("etcd", "metadata")
 
 
@@ -11,7 +13,7 @@ def restore_without_host_2(cluster):
     for _ in range(3):
         cluster.add_server([128])
     cluster.bootstrap()
-    contents = cluster.put_files("files", 5, 1000)
+    contents = put_files(cluster, "files", 5, 1000)
     cluster.run("metadata", "backup", cluster.directory / "backup")
     # A restore starts at log index 1, so the earlier log usually has the higher index.
     cluster.run("mkdir", *(f"/before-restore-{index}" for index in range(500)))
@@ -21,13 +23,13 @@ def restore_without_host_2(cluster):
         for kind in KINDS:
             shutil.rmtree(cluster.directory / f"{kind}-{index}")
         (cluster.directory / f"etcd-{index}.bootstrap").write_text("token\n")
-        cluster.start("etcd", index)
+        cluster.start_daemon(f"etcd-{index}")
     cluster.run("metadata", "restore", cluster.directory / "backup")
     for index in (0, 1):
-        cluster.start("metadata", index)
+        cluster.start_daemon(f"metadata-{index}")
     cluster.start_all("storage")
     cluster.run("metadata", "attach")
-    contents |= cluster.put_files("after-restore", 5, 1000)
+    contents |= put_files(cluster, "after-restore", 5, 1000)
     time.sleep(6)
     cluster.stop_all(signal.SIGKILL)
     return contents

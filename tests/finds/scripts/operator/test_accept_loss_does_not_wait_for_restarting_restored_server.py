@@ -7,10 +7,11 @@ import signal
 import sys
 import time
 
-from cluster_support import create_cluster, wait_until
+from harness.configured_cluster import ConfiguredCluster
+from harness.waiting import wait_until
 from long_log_support import KINDS, remove_directories, report_outcome, restore_and_extend_log
 
-with create_cluster() as cluster:
+with ConfiguredCluster() as cluster:
     contents = restore_and_extend_log(cluster)
     remove_directories(cluster, "etcd-1", "etcd-2", "metadata-1")
     stopped_kinds = KINDS
@@ -24,9 +25,9 @@ with create_cluster() as cluster:
     time.sleep(6)
     wait_until(lambda: "accept-loss" in cluster.run("status", check=False).stdout)
     for kind in stopped_kinds:
-        cluster.stop(kind, 0, signal.SIGKILL)
-    process = cluster.spawn("command", "metadata", "accept-loss")
+        cluster.stop(f"{kind}-0", signal.SIGKILL)
+    process = cluster.start_command("command", "metadata", "accept-loss")
     time.sleep(12)
     for kind in stopped_kinds:
-        cluster.start(kind, 0)
+        cluster.start_daemon(f"{kind}-0")
     sys.exit(report_outcome(cluster, process, contents))

@@ -7,7 +7,8 @@ import signal
 import sys
 import time
 
-from cluster_support import create_cluster
+from harness.configured_cluster import ConfiguredCluster
+from harness.files import compare_files, put_files
 
 KINDS = ("etcd", "metadata")
 
@@ -15,30 +16,30 @@ KINDS = ("etcd", "metadata")
 def erase_hosts(cluster, indexes):
     for index in indexes:
         for kind in KINDS:
-            cluster.stop(kind, index, signal.SIGKILL)
+            cluster.stop(f"{kind}-{index}", signal.SIGKILL)
             shutil.rmtree(cluster.directory / f"{kind}-{index}")
 
 
-with create_cluster() as cluster:
+with ConfiguredCluster() as cluster:
     for _ in range(3):
         cluster.add_server([128])
     cluster.bootstrap()
-    contents = cluster.put_files("files", 5, 1000)
+    contents = put_files(cluster, "files", 5, 1000)
     cluster.run("metadata", "backup", cluster.directory / "backup")
     time.sleep(7)  # The metadata servers flush every 5 s.
     for kind in KINDS:
-        cluster.stop(kind, 2)
+        cluster.stop(f"{kind}-2")
     shutil.rmtree(cluster.directory / "etcd-2")
     if "--control" not in sys.argv:
         erase_hosts(cluster, (0, 1))
         for index in (0, 1):
             (cluster.directory / f"etcd-{index}.bootstrap").write_text("token\n")
-            cluster.start("etcd", index)
+            cluster.start_daemon(f"etcd-{index}")
         cluster.run("metadata", "restore", cluster.directory / "backup")
         for index in (0, 1):
-            cluster.start("metadata", index)
+            cluster.start_daemon(f"metadata-{index}")
         cluster.run("metadata", "attach")
-        assert not cluster.compare_files(contents)
+        assert not compare_files(cluster, contents)
     cluster.stop_all(signal.SIGKILL)
     erase_hosts(cluster, (0, 1))
     for kind in ("storage", *KINDS):
@@ -48,6 +49,6 @@ with create_cluster() as cluster:
     result = cluster.run("metadata", "accept-loss", check=False, timeout_s=200)
     print("expected: exit status 0 and all files, from the metadata directory of host 2")
     print(f"got: exit status {result.returncode} {result.stderr}")
-    differences = cluster.compare_files(contents) if result.returncode == 0 else list(contents)
+    differences = compare_files(cluster, contents) if result.returncode == 0 else list(contents)
     print(f"{len(differences)} unreadable files")
 sys.exit(1 if differences else 0)

@@ -8,10 +8,12 @@ import signal
 import sys
 import time
 
-from cluster_support import create_cluster, wait_until
+from harness.configured_cluster import ConfiguredCluster
+from harness.files import compare_files
+from harness.waiting import wait_until
 from missed_restore_support import KINDS, restore_without_host_2
 
-with create_cluster() as cluster:
+with ConfiguredCluster() as cluster:
     contents = restore_without_host_2(cluster)
     names = ["etcd-1", "metadata-1", "etcd-2"]
     if "--reboot" not in sys.argv:
@@ -24,15 +26,15 @@ with create_cluster() as cluster:
         cluster.start_all(kind)
     time.sleep(6)
     wait_until(lambda: "accept-loss" in cluster.run("status", check=False).stdout)
-    process = cluster.spawn("command", "metadata", "accept-loss")
+    process = cluster.start_command("command", "metadata", "accept-loss")
     if "--reboot" in sys.argv:
         time.sleep(2)
         for kind in KINDS:
-            cluster.stop(kind, 0, signal.SIGKILL)
+            cluster.stop(f"{kind}-0", signal.SIGKILL)
         time.sleep(15)
         for kind in KINDS:
-            cluster.start(kind, 0)
+            cluster.start_daemon(f"{kind}-0")
     print(f"accept-loss exited with {process.wait(200)}: {cluster.read_log('command')}")
-    differences = cluster.compare_files(contents)
+    differences = compare_files(cluster, contents)
     print(f"expected: all {len(contents)} files of host 0\ngot: {len(differences)} lost: {differences[:1]}")
 sys.exit(1 if differences else 0)

@@ -7,17 +7,17 @@ import subprocess
 import sys
 import time
 
-from cluster_support import create_cluster
-from restore_support import load_backup, mount_cluster
+from harness.configured_cluster import ConfiguredCluster
+from restore_support import load_backup
 
 USER_ID = 1234
-with create_cluster() as cluster:
+with ConfiguredCluster() as cluster:
     for _ in range(3):
         cluster.add_server([128])
     cluster.bootstrap()
     cluster.directory.chmod(0o755)
     backup_path = cluster.directory / "backup"
-    with mount_cluster(cluster) as mount:
+    with cluster.use_mount() as mount:
         script = f"echo root > a && echo root > b && chgrp {USER_ID} a b && chmod 4775 a b"
         subprocess.run(["sh", "-c", script], cwd=mount, check=True, timeout=30)
         cluster.run("metadata", "backup", backup_path)
@@ -27,7 +27,7 @@ with create_cluster() as cluster:
     if "--control" in sys.argv:
         cluster.run("metadata", "attach")
         time.sleep(15)
-    with mount_cluster(cluster):
+    with cluster.use_mount():
         process = subprocess.Popen(["timeout", "60", "sh", "-c", "chmod g-w a & cp -a b ..; wait"], cwd=mount)
         if "--control" not in sys.argv:
             time.sleep(5)

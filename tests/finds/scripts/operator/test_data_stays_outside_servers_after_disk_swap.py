@@ -7,9 +7,10 @@ With --late-server, the list names a server that starts after the files are writ
 import sys
 import time
 
-from cluster_support import MIB, create_cluster
+from harness.configured_cluster import ConfiguredCluster
+from harness.files import put_files
+from harness.script import IS_CONTROL, MIB
 
-IS_CONTROL = "--control" in sys.argv
 FILE_COUNT = 60
 TIMEOUT_S = 30
 
@@ -23,7 +24,7 @@ def replace_disk(cluster):
     def add_new_disk():
         cluster.add_disk(1, 512)
         cluster.write_config()
-        cluster.restart("storage", 1)
+        cluster.restart("storage-1")
         time.sleep(3)
         cluster.wait_until_healthy()
 
@@ -32,7 +33,7 @@ def replace_disk(cluster):
     if IS_CONTROL:
         add_new_disk()
     cluster.run("disk", "drain", old_disk)
-    cluster.put_files("files", FILE_COUNT, MIB)
+    put_files(cluster, "files", FILE_COUNT, MIB)
     if not IS_CONTROL:
         add_new_disk()
 
@@ -41,20 +42,20 @@ def replace_server(cluster):
     def add_new_server():
         cluster.add_server([512])
         cluster.write_config()
-        cluster.start("storage", 4)
+        cluster.start_daemon("storage-4")
         cluster.wait_until_healthy()
 
     if IS_CONTROL:
         add_new_server()
     cluster.run("layout", "set", "/", "--servers", "0,1,4")
-    cluster.put_files("files", FILE_COUNT, MIB)
+    put_files(cluster, "files", FILE_COUNT, MIB)
     if not IS_CONTROL:
         add_new_server()
     cluster.run("disk", "drain", "--server", 1)
 
 
 def main():
-    with create_cluster(metadata_count=1) as cluster:
+    with ConfiguredCluster(metadata_count=1) as cluster:
         for _ in range(4):
             cluster.add_server([512])
         cluster.bootstrap()

@@ -9,12 +9,15 @@ import os
 import sys
 import time
 
-from cluster_support import MIB, create_cluster, import_fairfs, wait_until
+from harness.build import import_fairfs
+from harness.configured_cluster import ConfiguredCluster
+from harness.script import MIB
+from harness.waiting import wait_until
 from restore_support import restore_backup
 
 fairfs = import_fairfs()
 is_drained = "--drain" in sys.argv
-with create_cluster() as cluster:
+with ConfiguredCluster() as cluster:
     for _ in range(4):
         cluster.add_server([256])
     cluster.bootstrap()

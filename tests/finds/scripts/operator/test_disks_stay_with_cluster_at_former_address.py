@@ -5,15 +5,16 @@ Both clusters have one key. --control gives the second cluster an address that t
 import sys
 
 from address_support import move_metadata_host, restart_leader, start_second_cluster
-from cluster_support import create_cluster
+from harness.configured_cluster import ConfiguredCluster
+from harness.files import put_files
 
 
 def main():
-    with create_cluster() as cluster:
+    with ConfiguredCluster() as cluster:
         for _ in range(3):
             cluster.add_server([64])
         cluster.bootstrap()
-        cluster.put_files("files", 3, 1000)
+        put_files(cluster, "files", 3, 1000)
         former_host = move_metadata_host(cluster, 2)
         host = f"{cluster.network}.50" if "--control" in sys.argv else former_host
         with start_second_cluster(cluster, host):

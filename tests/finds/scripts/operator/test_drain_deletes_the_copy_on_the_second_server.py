@@ -7,7 +7,9 @@ import signal
 import sys
 import time
 
-from cluster_support import MIB, create_cluster
+from harness.configured_cluster import ConfiguredCluster
+from harness.files import compare_files, put_files
+from harness.script import MIB
 
 FILE_COUNT = 64
 DISK_SIZE_MIB = 1024
@@ -29,43 +31,43 @@ def poll_usage(cluster, paths, condition, timeout_s):
 
 
 def main():
-    with create_cluster() as cluster:
+    with ConfiguredCluster() as cluster:
         cluster.add_server([DISK_SIZE_MIB], rack="r0")
         cluster.add_server([DISK_SIZE_MIB], rack="r1")
         cluster.bootstrap()
-        contents = cluster.put_files("data", FILE_COUNT, MIB)
+        contents = put_files(cluster, "data", FILE_COUNT, MIB)
 
         cluster.add_disk(0, DISK_SIZE_MIB)
         cluster.add_server([DISK_SIZE_MIB], rack="r1")
         for server in cluster.servers:
-            server["model"] = DISK_MODEL
+            server["disk_options"] = f", model = {DISK_MODEL}"
         cluster.write_config()
-        cluster.start("storage", 2)
-        cluster.stop("storage", 0)
-        cluster.stop("storage", 1)
-        cluster.start("storage", 0)
-        cluster.start("storage", 1)
+        cluster.start_daemon("storage-2")
+        cluster.stop("storage-0")
+        cluster.stop("storage-1")
+        cluster.start_daemon("storage-0")
+        cluster.start_daemon("storage-1")
         time.sleep(1)
         cluster.wait_until_healthy()
         paths = [path for server in cluster.servers for path in server["disks"]]
         print("used MiB of server 0's two disks, server 1 and server 2:", get_used_mib(cluster, paths))
 
         if "--no-drain" not in sys.argv:
-            cluster.spawn("drain", "disk", "drain", cluster.find_disk(paths[0])["id"])
+            cluster.start_command("drain", "disk", "drain", cluster.find_disk(paths[0])["id"])
             print("during the drain:", poll_usage(cluster, paths, lambda used: used[1] > FILE_COUNT // 2, 30))
         if "--control" not in sys.argv:
-            cluster.stop("storage", 1)
+            cluster.stop("storage-1")
             time.sleep(2)
-            cluster.start("storage", 1)
+            cluster.start_daemon("storage-1")
         used_mib = poll_usage(cluster, paths, lambda used: used[2] < FILE_COUNT // 8, 15)
         print("before server 0 is destroyed:", used_mib)
         print(cluster.run("status").stdout)
 
-        cluster.stop("storage", 0, signal.SIGKILL)
+        cluster.stop("storage-0", signal.SIGKILL)
         time.sleep(3)
         print(cluster.run("disk", "accept-loss").stdout, end="")
         time.sleep(2)
-        differences = cluster.compare_files(contents)
+        differences = compare_files(cluster, contents)
         print(f"expected: all {FILE_COUNT} files survive the loss of server 0")
         print(f"got: {len(differences)} files differ", *differences[:3], sep="\n  ")
         return 1 if differences else 0

@@ -9,7 +9,10 @@ import sys
 import threading
 import time
 
-from cluster_support import MIB, create_cluster, import_fairfs
+from harness.build import import_fairfs
+from harness.configured_cluster import ConfiguredCluster
+from harness.files import put_files
+from harness.script import MIB
 
 fairfs = import_fairfs()
 FILE_SIZE = 8 * MIB
@@ -43,11 +46,11 @@ def create_files(cluster, stop_event, record):
 
 
 def main():
-    with create_cluster() as cluster:
+    with ConfiguredCluster() as cluster:
         for rack in ("a", "a", "b", "b"):
             cluster.add_server([256], rack=rack)
         cluster.bootstrap()
-        contents = cluster.put_files("data", 16 if "--control" in sys.argv else 33, FILE_SIZE)
+        contents = put_files(cluster, "data", 16 if "--control" in sys.argv else 33, FILE_SIZE)
         time.sleep(1)
         print(cluster.run("df").stdout)
         stop_event, record = threading.Event(), {"errors": [], "max_latency_s": 0}
@@ -58,14 +61,14 @@ def main():
         threads.append(threading.Thread(target=create_files, args=(cluster, stop_event, record)))
         for thread in threads:
             thread.start()
-        drain = cluster.spawn("drain", "disk", "drain", "--server", 0)
+        drain = cluster.start_command("drain", "disk", "drain", "--server", 0)
         deadline = time.monotonic() + OBSERVATION_TIME_S
         while drain.poll() is None and time.monotonic() < deadline:
             time.sleep(0.5)
         drain_status = drain.poll()
         print(cluster.run("status").stdout + cluster.run("df").stdout)
         if drain_status is None:
-            cluster.stop_process("drain")
+            cluster.stop("drain")
             print(cluster.run("disk", "keep", "--server", 0).stdout)
             time.sleep(10)
             print(cluster.run("status").stdout + cluster.run("df").stdout)

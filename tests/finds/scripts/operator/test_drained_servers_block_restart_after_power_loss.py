@@ -7,22 +7,24 @@ import signal
 import sys
 import time
 
-from cluster_support import MIB, create_cluster
+from harness.configured_cluster import ConfiguredCluster
+from harness.files import put_files
+from harness.script import MIB
 
-with create_cluster() as cluster:
+with ConfiguredCluster() as cluster:
     server_count = 3 if "--control" in sys.argv else 5
     for _ in range(server_count):
         cluster.add_server([128])
     cluster.bootstrap()
-    cluster.put_files("files", 4, MIB)
+    put_files(cluster, "files", 4, MIB)
     for index in range(3, server_count):
         cluster.run("disk", "drain", "--server", index)
-        cluster.stop("storage", index)
+        cluster.stop(f"storage-{index}")
     cluster.wait_until_healthy()
     cluster.stop_all(signal.SIGKILL)
     for kind in ("etcd", "metadata", "storage"):
         for index in (0, 1):
-            cluster.start(kind, index)
+            cluster.start_daemon(f"{kind}-{index}")
     start_time = time.monotonic()
     while (result := cluster.run("ls", "/", check=False)).returncode != 0:
         if time.monotonic() > start_time + 75:

@@ -7,8 +7,8 @@ import os
 import shutil
 import sys
 
-from cluster_support import MIB, create_cluster
-from restore_support import mount_cluster
+from harness.configured_cluster import ConfiguredCluster
+from harness.script import MIB
 
 
 def append_byte(path):
@@ -21,11 +21,11 @@ def append_byte(path):
 
 
 def main():
-    with create_cluster(metadata_count=1) as cluster:
+    with ConfiguredCluster(metadata_count=1) as cluster:
         for _ in range(2):
             cluster.add_server([128])
         cluster.bootstrap()
-        with mount_cluster(cluster) as root:
+        with cluster.use_mount() as root:
             (root / "ocean").mkdir()
             (root / "outside").write_bytes(os.urandom(8 * MIB))
             (shutil.copy if "--control" in sys.argv else os.link)(root / "outside", root / "ocean/data")

@@ -7,7 +7,10 @@ import os
 import sys
 import time
 
-from cluster_support import MIB, create_cluster, import_fairfs
+from harness.build import import_fairfs
+from harness.configured_cluster import ConfiguredCluster
+from harness.files import put_files
+from harness.script import MIB
 from restore_support import restore_backup
 
 fairfs = import_fairfs()
@@ -23,12 +26,12 @@ def read_states(cluster, paths):
     return states
 
 
-with create_cluster() as cluster:
+with ConfiguredCluster() as cluster:
     for _ in range(4):
         cluster.add_server([256])
     cluster.bootstrap()
     backup_path = cluster.directory / "backup"
-    paths = list(cluster.put_files("files", 4, 1000))
+    paths = list(put_files(cluster, "files", 4, 1000))
     cluster.run("metadata", "backup", backup_path)
     with fairfs.Client(cluster.config_path) as client:
         for path in paths:

@@ -7,26 +7,28 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster_support import create_cluster, import_fairfs
+from harness.build import import_fairfs
+from harness.configured_cluster import ConfiguredCluster
+from harness.files import compare_files, put_files
 from restore_support import restore_backup
 
 fairfs = import_fairfs()
-DAEMONS = [(kind, index) for kind in ("metadata", "etcd") for index in range(3)]
+DAEMONS = [f"{kind}-{index}" for kind in ("metadata", "etcd") for index in range(3)]
 
 
 def main():
-    with create_cluster() as former, create_cluster() as cluster:
+    with ConfiguredCluster() as former, ConfiguredCluster() as cluster:
         for _ in range(3):
             former.add_server([128])
         former.bootstrap()
-        paths = list(former.put_files("results", 96, 100000))
+        paths = list(put_files(former, "results", 96, 100000))
         former.run("metadata", "backup", cluster.directory / "backup")
         with fairfs.Client(config_path=str(former.config_path), timeout_s=5) as client:
             with ThreadPoolExecutor(16) as pool:
                 deletions = [pool.submit(client.unlink, path) for path in paths]
                 deletions[len(paths) // 2].result()
-                for kind, index in DAEMONS:
-                    former.processes[f"{kind}-{index}"].kill()
+                for daemon in DAEMONS:
+                    former.processes[daemon].kill()
                 pool.shutdown(cancel_futures=True)
         former.stop_all(signal.SIGKILL)
 
@@ -42,13 +44,13 @@ def main():
             for path, data in contents.items():
                 with client.open(path, "w") as file:
                     file.write(data)
-        assert not cluster.compare_files(contents)
+        assert not compare_files(cluster, contents)
 
         if "--control" not in sys.argv:
             for daemon in DAEMONS:
-                former.start(*daemon)
+                former.start_daemon(daemon)
         time.sleep(20)
-        differences = cluster.compare_files(contents)
+        differences = compare_files(cluster, contents)
         print(f"expected: {len(paths)} intact files; got: {len(differences)} differ", differences[:1])
         print(cluster.run("status").stdout.splitlines()[0])
         print(cluster.run("fsck", check=False).stdout, end="")

@@ -5,22 +5,25 @@
 import sys
 import time
 
-from cluster_support import MIB, create_cluster, wait_until
+from harness.configured_cluster import ConfiguredCluster
+from harness.files import put_files
+from harness.script import MIB
+from harness.waiting import wait_until
 
 
 def main():
-    with create_cluster() as cluster:
+    with ConfiguredCluster() as cluster:
         for _ in range(4):
             cluster.add_server([256], model="{ bandwidth_mib_s = 60, seek_ms = 1, flush_ms = 1 }")
         cluster.bootstrap()
-        cluster.put_files("data", 30, 8 * MIB)
+        put_files(cluster, "data", 30, 8 * MIB)
         for _ in range(2):
             index = cluster.add_server([256])
             cluster.write_config()
-            cluster.start("storage", index)
+            cluster.start_daemon(f"storage-{index}")
         wait_until(lambda: len(cluster.get_status()["disks"]) == 6)
         if "--control" not in sys.argv:
-            cluster.spawn("rebalance", "rebalance", "--tolerance", 1)
+            cluster.start_command("rebalance", "rebalance", "--tolerance", 1)
         results, deadline = [], time.monotonic() + 25
         while time.monotonic() < deadline:
             results.append(cluster.run("fsck", "--quick", check=False))

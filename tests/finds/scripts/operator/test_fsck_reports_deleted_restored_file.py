@@ -7,15 +7,19 @@ import os
 import sys
 import time
 
-from cluster_support import MIB, create_cluster, import_fairfs, wait_until
+from harness.build import import_fairfs
+from harness.configured_cluster import ConfiguredCluster
+from harness.files import put_files
+from harness.script import MIB
+from harness.waiting import wait_until
 from restore_support import restore_backup
 
 fairfs = import_fairfs()
-with create_cluster() as cluster:
+with ConfiguredCluster() as cluster:
     for _ in range(5):
         cluster.add_server([128])
     cluster.bootstrap()
-    contents = cluster.put_files("files", 4, 1000)
+    contents = put_files(cluster, "files", 4, 1000)
     cluster.run("metadata", "backup", cluster.directory / "backup")
     if "--control" not in sys.argv:
         with fairfs.Client(cluster.config_path) as client:

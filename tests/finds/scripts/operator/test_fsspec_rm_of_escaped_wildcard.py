@@ -2,11 +2,12 @@
 import importlib
 import sys
 
-from cluster_support import create_cluster, import_fairfs
+from harness.build import import_fairfs
+from harness.configured_cluster import ConfiguredCluster
 
 import_fairfs()
 CHARACTER = "%" if "--control" in sys.argv else "?"
-with create_cluster() as cluster:
+with ConfiguredCluster() as cluster:
     for _ in range(2):
         cluster.add_server([128])
     cluster.bootstrap()

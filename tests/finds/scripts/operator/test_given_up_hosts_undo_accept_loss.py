@@ -6,19 +6,21 @@ import signal
 import sys
 import time
 
-from cluster_support import MIB, create_cluster
+from harness.configured_cluster import ConfiguredCluster
+from harness.files import compare_files, put_files
+from harness.script import MIB
 
 FILE_COUNT = 16
 SURVIVOR_DELAY_S = 35
 
 
 def start_host(cluster, index):
-    cluster.start("etcd", index)
-    cluster.start("metadata", index)
+    cluster.start_daemon(f"etcd-{index}")
+    cluster.start_daemon(f"metadata-{index}")
 
 
 def main():
-    with create_cluster() as cluster:
+    with ConfiguredCluster() as cluster:
         for _ in range(2):
             cluster.add_server([1024])
         cluster.bootstrap()
@@ -28,7 +30,7 @@ def main():
         cluster.start_all("storage")
         time.sleep(3)
         cluster.run("metadata", "accept-loss")
-        contents = cluster.put_files("after", FILE_COUNT, MIB)
+        contents = put_files(cluster, "after", FILE_COUNT, MIB)
         print("ls / after accept-loss:", cluster.run("ls", "/").stdout.split())
 
         cluster.stop_all()
@@ -51,7 +53,7 @@ def main():
             status = cluster.run("status", "--wait", 20, check=False)
             print("after a full restart:", status.stdout)
         print("ls / with all hosts:", cluster.run("ls", "/", check=False).stdout.split())
-        differences = cluster.compare_files(contents)
+        differences = compare_files(cluster, contents)
         print(f"expected: all {len(contents)} files")
         print(f"got: {len(differences)} files differ", *differences[:3], sep="\n  ")
         return 1 if differences else 0

@@ -5,7 +5,10 @@
 import json
 import sys
 
-from cluster_support import MIB, create_cluster, wait_until
+from harness.configured_cluster import ConfiguredCluster
+from harness.files import put_files
+from harness.script import MIB
+from harness.waiting import wait_until
 
 
 def get_scrub_weight(cluster):
@@ -14,16 +17,16 @@ def get_scrub_weight(cluster):
 
 
 def main():
-    with create_cluster(metadata_count=1) as cluster:
+    with ConfiguredCluster(metadata_count=1) as cluster:
         for _ in range(2):
             cluster.add_server([128], model="{ bandwidth_mib_s = 8, seek_ms = 1, flush_ms = 1 }")
         cluster.bootstrap()
-        cluster.put_files("files", 50, MIB)
+        put_files(cluster, "files", 50, MIB)
         if "--control" not in sys.argv:
             for name in ("scrub", "repair", "clean"):
                 cluster.run("job", "set", f"system.{name}", "--limit", "500MiB/s")
             print(cluster.run("job", "list").stdout, end="")
-        cluster.spawn("fsck", "fsck")
+        cluster.start_command("fsck", "fsck")
         weight = wait_until(lambda: get_scrub_weight(cluster), 20)
         print(f"expected: `top` shows weight 0.1 for system.scrub; got: {weight}")
         return int(abs(weight - 0.1) > 0.01)

@@ -8,7 +8,9 @@ import sys
 import time
 import urllib.request
 
-from cluster_support import MIB, create_cluster
+from harness.configured_cluster import ConfiguredCluster
+from harness.files import put_files
+from harness.script import MIB
 
 SERIES = 'fairfs_disk_read_errors_total{disk="%d",server="0"}'
 
@@ -20,13 +22,13 @@ def get_counter(address, series):
 
 
 def main():
-    with create_cluster() as cluster:
+    with ConfiguredCluster() as cluster:
         for _ in range(2):
             cluster.add_server([64])
         cluster.bootstrap()
         address = f"{cluster.network}.50:19464"
-        cluster.spawn("monitor", "monitor", "--listen", address)
-        data = cluster.put_files("data", 1, MIB)["/data/0"]
+        cluster.start_command("monitor", "monitor", "--listen", address)
+        data = put_files(cluster, "data", 1, MIB)["/data/0"]
         path = cluster.servers[0]["disks"][0]
         series = SERIES % cluster.find_disk(path)["id"]
         with open(path, "r+b") as file:

@@ -6,8 +6,7 @@ import subprocess
 import sys
 
 from address_support import move_metadata_host, restart_leader, start_second_cluster
-from cluster_support import create_cluster
-from restore_support import mount_cluster
+from harness.configured_cluster import ConfiguredCluster
 
 
 def list_names(path):
@@ -15,12 +14,12 @@ def list_names(path):
 
 
 def main():
-    with create_cluster() as cluster:
+    with ConfiguredCluster() as cluster:
         for _ in range(3):
             cluster.add_server([64])
         cluster.bootstrap()
         cluster.run("mkdir", "/first")
-        with mount_cluster(cluster) as root:
+        with cluster.use_mount() as root:
             list_names(root)
             former_host = move_metadata_host(cluster, 2)
             host = f"{cluster.network}.50" if "--control" in sys.argv else former_host

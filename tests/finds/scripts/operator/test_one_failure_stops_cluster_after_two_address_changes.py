@@ -9,21 +9,23 @@ import subprocess
 import sys
 import time
 
-from cluster_support import MIB, create_cluster
+from harness.configured_cluster import ConfiguredCluster
+from harness.files import put_files
+from harness.script import MIB
 
 OUTAGE_TIMEOUT_S = 20
 
 
 def replace_host(cluster, index):
     for kind in ("metadata", "etcd"):
-        cluster.stop(kind, index)
+        cluster.stop(f"{kind}-{index}")
         shutil.rmtree(cluster.directory / f"{kind}-{index}")
     cluster.etcd_hosts[index] = cluster.metadata_hosts[index] = f"{cluster.network}.{index + 11}"
     cluster.write_config()
-    cluster.start("etcd", index)
-    cluster.start("metadata", index)
+    cluster.start_daemon(f"etcd-{index}")
+    cluster.start_daemon(f"metadata-{index}")
     for other_index in sorted({0, 1, 2} - {index}):
-        cluster.restart("metadata", other_index)
+        cluster.restart(f"metadata-{other_index}")
     cluster.wait_until_healthy()
 
 
@@ -32,22 +34,22 @@ def get_leader_index(cluster):
 
 
 def main():
-    with create_cluster() as cluster:
+    with ConfiguredCluster() as cluster:
         for _ in range(3):
             cluster.add_server([128])
         cluster.bootstrap()
-        cluster.put_files("data", 1, MIB)
+        put_files(cluster, "data", 1, MIB)
         leader_index = get_leader_index(cluster)
         for index in sorted({0, 1, 2} - {leader_index}):
             replace_host(cluster, index)
         if "--control" in sys.argv:
             for index in range(3):
-                cluster.restart("storage", index)
+                cluster.restart(f"storage-{index}")
                 cluster.wait_until_healthy()
         print(f"the leader was {leader_index} and is {get_leader_index(cluster)}")
         print(cluster.run("status").stdout)
 
-        cluster.stop("metadata", leader_index, signal.SIGKILL)
+        cluster.stop(f"metadata-{leader_index}", signal.SIGKILL)
         time.sleep(5)
         print("expected: a new client writes a file after the crash of one metadata server")
         try:

@@ -5,14 +5,15 @@ The age of 30 s stands for 30 days. --control omits the restore.
 import sys
 import time
 
-from cluster_support import create_cluster, import_fairfs
+from harness.build import import_fairfs
+from harness.configured_cluster import ConfiguredCluster
 
 fairfs = import_fairfs()
 AGE_S = 30
 
 
 def main():
-    with create_cluster() as cluster:
+    with ConfiguredCluster() as cluster:
         for _ in range(2):
             cluster.add_server([256])
         cluster.bootstrap()

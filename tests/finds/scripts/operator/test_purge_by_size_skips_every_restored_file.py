@@ -4,17 +4,18 @@
 """
 import sys
 
-from cluster_support import create_cluster
+from harness.configured_cluster import ConfiguredCluster
+from harness.files import compare_files, put_files
 
 FILE_COUNT = 16
 
 
 def main():
-    with create_cluster() as cluster:
+    with ConfiguredCluster() as cluster:
         for _ in range(2):
             cluster.add_server([256])
         cluster.bootstrap()
-        contents = cluster.put_files("data", FILE_COUNT, 1000)
+        contents = put_files(cluster, "data", FILE_COUNT, 1000)
         if "--control" not in sys.argv:
             cluster.run("metadata", "backup", cluster.directory / "backup")
             cluster.erase_metadata()
@@ -23,7 +24,7 @@ def main():
             cluster.start_all("storage")
             cluster.run("metadata", "attach")
             cluster.wait_until_healthy()
-        assert cluster.compare_files(contents) == []
+        assert compare_files(cluster, contents) == []
         matches = cluster.run("find", "/", "--max-size", "1MiB").stdout.split()
         result = cluster.run("purge", "/", "--max-size", "1MiB")
         print(f"expected: purge removes the {len(matches)} closed files that find lists")

@@ -5,20 +5,22 @@
 import sys
 import time
 
-from cluster_support import create_cluster, wait_until
+from harness.configured_cluster import ConfiguredCluster
+from harness.files import put_files
+from harness.waiting import wait_until
 
 
 def main():
-    with create_cluster(metadata_count=1) as cluster:
+    with ConfiguredCluster(metadata_count=1) as cluster:
         for _ in range(4):
             cluster.add_server([64] * 8)
         cluster.bootstrap()
         for index in range(10):
-            cluster.put_files(f"files-{index}", 600, 65536)
+            put_files(cluster, f"files-{index}", 600, 65536)
         for _ in range(4):
             index = cluster.add_server([64] * 8)
             cluster.write_config()
-            cluster.start("storage", index)
+            cluster.start_daemon(f"storage-{index}")
         cluster.wait_until_healthy()
         if "--control" not in sys.argv:
             wait_until(lambda: "moving group" in cluster.read_log("metadata-0"), 90)

@@ -7,7 +7,9 @@ import subprocess
 import sys
 import time
 
-from cluster_support import MIB, create_cluster, import_fairfs
+from harness.build import import_fairfs
+from harness.configured_cluster import ConfiguredCluster
+from harness.script import MIB
 
 fairfs = import_fairfs()
 FILE_COUNT = 680
@@ -40,7 +42,7 @@ def count_failed_overwrites(client):
 
 
 def main():
-    with create_cluster() as cluster:
+    with ConfiguredCluster() as cluster:
         cluster.add_server([1024], rack="r0")
         cluster.add_server([1024], rack="r1")
         cluster.bootstrap()
@@ -51,7 +53,7 @@ def main():
                     file.write_at(0, data)
             path = cluster.add_disk(1, 256 if "--control" in sys.argv else 64)
             cluster.write_config()
-            cluster.restart("storage", 1)
+            cluster.restart("storage-1")
             cluster.wait_until_healthy()
             print(cluster.run("df").stdout)
 

@@ -7,7 +7,10 @@ import os
 import subprocess
 import sys
 
-from cluster_support import MIB, create_cluster, import_fairfs, wait_until
+from harness.build import import_fairfs
+from harness.configured_cluster import ConfiguredCluster
+from harness.script import MIB
+from harness.waiting import wait_until
 
 fairfs = import_fairfs()
 COMMAND_TIMEOUT_S = 60
@@ -25,7 +28,7 @@ def write_files(client, directory, file_count):
 
 
 def main():
-    with create_cluster() as cluster:
+    with ConfiguredCluster() as cluster:
         for _ in range(2):
             cluster.add_server([256])
         cluster.bootstrap()
@@ -34,14 +37,14 @@ def main():
             for _ in range(2):
                 index = cluster.add_server([256])
                 cluster.write_config()
-                cluster.start("storage", index)
+                cluster.start_daemon(f"storage-{index}")
             cluster.wait_until_healthy()
             cluster.run("mkdir", "/new")
             cluster.run("layout", "set", "/new", "--servers", "2,3")
             cluster.run("job", "set", "system.repair", "--limit", "8MiB/s")
             if "--control" in sys.argv:
                 write_files(client, "/new", 170)
-            cluster.spawn("rebalance", "rebalance")
+            cluster.start_command("rebalance", "rebalance")
             if "--control" not in sys.argv:
                 wait_until(lambda: cluster.get_status()["groups"]["moving"])
                 write_files(client, "/new", 170)

@@ -8,34 +8,34 @@ import signal
 import sys
 import time
 
-from cluster_support import create_cluster
+from harness.configured_cluster import ConfiguredCluster
 
 OBSERVATION_TIME_S = 25
 
 
 def start_old_member(cluster):
     current_path, cluster.config_path = cluster.config_path, cluster.directory / "old.toml"
-    cluster.spawn("old-etcd", "daemon", "etcd", "--index", 2)
+    cluster.start_command("old-etcd", "daemon", "etcd", "--index", 2)
     cluster.config_path = current_path
 
 
 def main():
-    with create_cluster() as cluster:
+    with ConfiguredCluster() as cluster:
         for _ in range(3):
             cluster.add_server([128])
         cluster.bootstrap()
         for kind in ("etcd", "metadata"):
-            cluster.stop(kind, 2, signal.SIGKILL)
+            cluster.stop(f"{kind}-2", signal.SIGKILL)
             (cluster.directory / f"{kind}-2").rename(cluster.directory / f"old-{kind}")
         (cluster.directory / "old.toml").write_text(
             cluster.config_path.read_text().replace('"etcd-2"', '"old-etcd"')
         )
         cluster.etcd_hosts[2] = cluster.metadata_hosts[2] = f"{cluster.network}.4"
         cluster.write_config()
-        cluster.start("etcd", 2)
-        cluster.start("metadata", 2)
+        cluster.start_daemon("etcd-2")
+        cluster.start_daemon("metadata-2")
         for index in (0, 1):
-            cluster.restart("metadata", index)
+            cluster.restart(f"metadata-{index}")
         cluster.wait_until_healthy()
         if "--control" not in sys.argv:
             start_old_member(cluster)
@@ -44,7 +44,7 @@ def main():
             time.sleep(1)
             if cluster.processes["etcd-2"].poll() is not None:
                 eviction_count += 1
-                cluster.start("etcd", 2)
+                cluster.start_daemon("etcd-2")
             if "old-etcd" in cluster.processes and cluster.processes["old-etcd"].poll() is not None:
                 start_old_member(cluster)
         print(cluster.run("status", check=False).stdout)

@@ -8,7 +8,10 @@ appears 2 s after the other, which fixes the order of registration; --no-delay l
 import sys
 import time
 
-from cluster_support import MIB, create_cluster, wait_until
+from harness.configured_cluster import ConfiguredCluster
+from harness.files import compare_files, put_files
+from harness.script import MIB
+from harness.waiting import wait_until
 
 SERVER_COUNT = 4
 NEW_DISK_COUNT = 2
@@ -16,16 +19,16 @@ NEW_DISK_COUNT = 2
 
 def main():
     is_control, has_late_disk = "--control" in sys.argv, "--no-delay" not in sys.argv
-    with create_cluster() as cluster:
+    with ConfiguredCluster() as cluster:
         for _ in range(SERVER_COUNT):
             cluster.add_server([512], shard_count=2)
         cluster.bootstrap()
-        contents = cluster.put_files("data", 24, 4 * MIB)
+        contents = put_files(cluster, "data", 24, 4 * MIB)
         for index in range(SERVER_COUNT):  # "Add a disk"
             for _ in range(NEW_DISK_COUNT):
                 cluster.add_disk(index, 512)
             cluster.write_config()
-            cluster.restart("storage", index)
+            cluster.restart(f"storage-{index}")
             cluster.wait_until_healthy()
         cluster.run("metadata", "backup", cluster.directory / "backup")
         for index, server in enumerate(cluster.servers):  # "Drain and remove a disk or a server"
@@ -36,9 +39,9 @@ def main():
                 del server["disks"][0]
             cluster.write_config()
             for index in range(SERVER_COUNT):
-                cluster.restart("storage", index)
+                cluster.restart(f"storage-{index}")
                 cluster.wait_until_healthy()
-        assert not cluster.compare_files(contents), "the files differ before the restore"
+        assert not compare_files(cluster, contents), "the files differ before the restore"
         print("before the restore:\n" + cluster.run("status").stdout)
 
         cluster.erase_metadata()  # "Restore the metadata"
@@ -56,7 +59,7 @@ def main():
         status = cluster.run("status", "--wait", 20, check=False)
         print("after the restore:\n" + status.stdout)
         print("fsck --quick:", cluster.run("fsck", "--quick", check=False).stdout)
-        differences = cluster.compare_files(contents)
+        differences = compare_files(cluster, contents)
         print(f"expected: all {len(contents)} files of the backup read as they were written")
         print(f"got: {len(differences)} files differ", *differences[:4], sep="\n  ")
         return 1 if differences else 0

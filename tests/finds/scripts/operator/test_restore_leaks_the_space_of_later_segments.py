@@ -7,7 +7,9 @@ import os
 import sys
 import time
 
-from cluster_support import MIB, create_cluster, import_fairfs
+from harness.build import import_fairfs
+from harness.configured_cluster import ConfiguredCluster
+from harness.script import MIB
 
 fairfs = import_fairfs()
 FILE_SIZE_MIB = 128
@@ -19,7 +21,7 @@ def get_stored_mib(cluster):
 
 
 def main():
-    with create_cluster() as cluster:
+    with ConfiguredCluster() as cluster:
         for _ in range(2):
             cluster.add_server([4096])
         cluster.bootstrap()

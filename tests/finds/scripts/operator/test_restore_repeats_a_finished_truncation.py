@@ -7,7 +7,9 @@ import sys
 import threading
 import time
 
-from cluster_support import create_cluster, import_fairfs
+from harness.build import import_fairfs
+from harness.configured_cluster import ConfiguredCluster
+from harness.files import compare_files
 
 fairfs = import_fairfs()
 FILE_COUNT = 48
@@ -28,7 +30,7 @@ def rewrite_until_stopped(client, path, stop_event):
 
 def main():
     paths = [f"/state-{index}" for index in range(FILE_COUNT)]
-    with create_cluster() as cluster:
+    with ConfiguredCluster() as cluster:
         for _ in range(3):
             cluster.add_server([128])
         cluster.bootstrap()
@@ -57,7 +59,7 @@ def main():
         cluster.run("metadata", "attach")
         cluster.wait_until_healthy()
         time.sleep(2)
-        differences = cluster.compare_files(contents)
+        differences = compare_files(cluster, contents)
         print(
             f"expected: all {FILE_COUNT} files keep the data that was written to their first segment after"
             " the backup"

@@ -4,18 +4,20 @@
 """
 import sys
 
-from cluster_support import MIB, create_cluster
+from harness.configured_cluster import ConfiguredCluster
+from harness.files import put_files
+from harness.script import MIB
 
 
 def main():
-    with create_cluster() as cluster:
+    with ConfiguredCluster() as cluster:
         for _ in range(4):
             cluster.add_server([128])
         cluster.bootstrap()
-        cluster.put_files("data", 8, MIB)
+        put_files(cluster, "data", 8, MIB)
         cluster.run("metadata", "backup", cluster.directory / "backup")
         cluster.run("disk", "drain", "--server", 3)
-        cluster.stop("storage", 3)
+        cluster.stop("storage-3")
         cluster.wait_until_healthy()
         if "--control" in sys.argv:
             cluster.run("metadata", "backup", cluster.directory / "backup")
@@ -23,7 +25,7 @@ def main():
         cluster.run("metadata", "restore", cluster.directory / "backup")
         cluster.start_all("metadata")
         for index in range(3):
-            cluster.start("storage", index)
+            cluster.start_daemon(f"storage-{index}")
         cluster.run("metadata", "attach", "--force")
         status = cluster.run("status", "--wait", 20, check=False)
         print(status.stdout)

@@ -11,16 +11,18 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster_support import import_fairfs
-from namespace_cluster import Cluster, enter_private_namespaces, wait_until
+from harness.build import import_fairfs
+from harness.namespace_cluster import NamespaceCluster, enter_private_namespaces
+from harness.script import log_event
+from harness.waiting import poll_until
 
 enter_private_namespaces()
 fairfs = import_fairfs()
 BLOCK_SIZE = 4096
 executor = ThreadPoolExecutor()
 
-with Cluster(storage_count=3, client_count=3) as cluster:
-    assert cluster.run_command("layout", "set", "/", "--servers", "0,1")[0] == 0
+with NamespaceCluster(storage_count=3, client_count=3) as cluster:
+    assert cluster.try_run("layout", "set", "/", "--servers", "0,1")[0] == 0
     clients, files = [], []
     for node in cluster.client_nodes:
         with cluster.use_network_of(node):
@@ -30,52 +32,54 @@ with Cluster(storage_count=3, client_count=3) as cluster:
     first_writer, second_writer, reader = files
 
     # A write is delayed only if the client is cut off from the primary.
-    cluster.cut_links(["c2"], ["s0"])
+    cluster.cut_links(["c2"], ["storage-0"])
     probe = executor.submit(reader.write_at, 0, b"0" * BLOCK_SIZE)
-    primary, secondary = ("s1", "s0") if wait_until(probe.done, 0.7) else ("s0", "s1")
+    primary, secondary = (
+        ("storage-1", "storage-0") if poll_until(probe.done, 0.7) else ("storage-0", "storage-1")
+    )
     cluster.restore_links()
     probe.result()
 
-    disk_path, image_path = cluster.directory / f"{secondary}.disk", cluster.directory / "image"
+    disk_path, image_path = cluster.directory / secondary / "disk-0", cluster.directory / "image"
     if "--rollback" in sys.argv:
-        cluster.signal_process(secondary, signal.SIGSTOP)
+        cluster.send_signal(signal.SIGSTOP, secondary)
         subprocess.run(["cp", "--sparse=always", disk_path, image_path], check=True)
-        cluster.signal_process(secondary, signal.SIGCONT)
+        cluster.send_signal(signal.SIGCONT, secondary)
         time.sleep(1)
 
     if "--control" not in sys.argv:
         cluster.cut_links([primary], ["c0"], is_two_way=False, rule_id="reply")
     first_write = executor.submit(first_writer.write_at, 0, b"A" * BLOCK_SIZE)
-    assert wait_until(lambda: reader.read_at(0, 1) == b"A", 1)
-    cluster.log_event("a reader has seen A; the write of B starts")
+    assert poll_until(lambda: reader.read_at(0, 1) == b"A", 1)
+    log_event("a reader has seen A; the write of B starts")
     cluster.cut_links([primary], [secondary], rule_id="replication")
     second_write = executor.submit(second_writer.write_at, 0, b"B" * BLOCK_SIZE)
     time.sleep(0.2)
     cluster.cut_links(["c1"], cluster.storage_nodes, rule_id="client")
-    cluster.kill_processes(primary)
-    cluster.log_event(f"killed the primary {primary}")
+    cluster.kill(primary)
+    log_event(f"killed the primary {primary}")
     first_write.result()
-    cluster.log_event(f"A is acknowledged; read {reader.read_at(0, 1)}")
+    log_event(f"A is acknowledged; read {reader.read_at(0, 1)}")
     reader.write_at(16 * BLOCK_SIZE, b"waits for the failover")
     time.sleep(1)
 
-    cluster.kill_processes(secondary)
+    cluster.kill(secondary)
     time.sleep(2)
     for rule_id in ("reply", "replication"):
         cluster.restore_links(rule_id)
-    cluster.start_daemon(primary)
+    cluster.start_daemons(primary)
     time.sleep(3)
     if "--rollback" in sys.argv:
         image_path.rename(disk_path)
     if "--restart" in sys.argv or "--rollback" in sys.argv:
-        cluster.start_daemon(secondary)
+        cluster.start_daemons(secondary)
     else:
-        cluster.log_event(f"accept-loss: {cluster.run_command('disk', 'accept-loss')}")
-    cluster.log_event(f"problems: {cluster.wait_until_healthy(8)}")
-    cluster.log_event(f"read {reader.read_at(0, 1)}")
+        log_event(f"accept-loss: {cluster.try_run('disk', 'accept-loss')}")
+    log_event(f"problems: {cluster.poll_problems(8)}")
+    log_event(f"read {reader.read_at(0, 1)}")
     assert not second_write.done()
     cluster.restore_links("client")
     second_write.result()
     actual = [file.read_at(0, 1) for file in files]
-    cluster.log_event(f"B is acknowledged; expected B on all clients, got {actual}")
+    log_event(f"B is acknowledged; expected B on all clients, got {actual}")
 os._exit(int(actual != [b"B"] * 3))

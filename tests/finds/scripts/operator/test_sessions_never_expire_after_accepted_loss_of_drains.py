@@ -7,49 +7,52 @@ import signal
 import sys
 import time
 
-from cluster_support import MIB, create_cluster, wait_until
+from harness.configured_cluster import ConfiguredCluster
+from harness.files import compare_files, put_files
+from harness.script import MIB
+from harness.waiting import wait_until
 
 DRAINED_SERVERS = (2, 3, 4)
 TIMEOUT_S = 50
 
 
 def main():
-    with create_cluster() as cluster:
+    with ConfiguredCluster() as cluster:
         for _ in range(5):
             cluster.add_server([128])
         cluster.bootstrap()
-        contents = cluster.put_files("files", 4, 3 * MIB)
+        contents = put_files(cluster, "files", 4, 3 * MIB)
         time.sleep(6)
         if "--control" not in sys.argv:
-            cluster.stop("metadata", 0)
-            cluster.stop("etcd", 0)
+            cluster.stop("metadata-0")
+            cluster.stop("etcd-0")
         for index in DRAINED_SERVERS:
             cluster.run("disk", "drain", "--server", index)
-            cluster.stop("storage", index)
+            cluster.stop(f"storage-{index}")
         time.sleep(6)
         cluster.stop_all(signal.SIGKILL)
         for kind, index in (("etcd", 0), ("metadata", 0), ("storage", 0), ("storage", 1)):
-            cluster.start(kind, index)
+            cluster.start_daemon(f"{kind}-{index}")
         wait_until(lambda: "accept-loss" in cluster.run("status", check=False).stdout)
         cluster.run("metadata", "accept-loss")
         for index in (1, 2):
             for kind in ("etcd", "metadata"):
                 shutil.rmtree(cluster.directory / f"{kind}-{index}")
-                cluster.start(kind, index)
+                cluster.start_daemon(f"{kind}-{index}")
         print(cluster.run("status", "--wait", 20, check=False).stdout)
         for index in DRAINED_SERVERS:
             result = cluster.run("disk", "drain", "--server", index, check=False)
             print(result.stdout, result.stderr, end="")
         cluster.wait_until_healthy()
-        print("differences:", cluster.compare_files(contents))
+        print("differences:", compare_files(cluster, contents))
         mount_path = cluster.directory / "mount"
         mount_path.mkdir()
-        cluster.spawn("mount", "mount", mount_path, "--foreground")
+        cluster.start_command("mount", "mount", mount_path, "--foreground")
         try:
             wait_until(mount_path.is_mount)
             file = open(mount_path / "new", "wb")
             assert cluster.get_status()["session_count"] != 0 and not file.closed
-            cluster.stop_process("mount", signal.SIGKILL)
+            cluster.stop("mount", signal.SIGKILL)
         finally:
             cluster.run("umount", "--force", mount_path, check=False)
         deadline = time.monotonic() + TIMEOUT_S

@@ -7,8 +7,11 @@ import signal
 import sys
 import time
 
-from cluster_support import MIB, create_cluster, wait_until
-from restore_support import mount_cluster, restore_backup
+from harness.configured_cluster import ConfiguredCluster
+from harness.files import compare_files, put_files
+from harness.script import MIB
+from harness.waiting import wait_until
+from restore_support import restore_backup
 
 LOCK_TIMEOUT_S = 50
 DRAINED_SERVERS = (0, 1, 2)
@@ -26,9 +29,9 @@ def measure_lock_wait(cluster):
     """Return the seconds until the lock of a killed mount is free, or None after LOCK_TIMEOUT_S."""
     holder_path = cluster.directory / "holder"
     holder_path.mkdir()
-    holder = cluster.spawn("holder", "mount", holder_path, "--foreground")
+    holder = cluster.start_command("holder", "mount", holder_path, "--foreground")
     try:
-        with mount_cluster(cluster) as mount_path, open(mount_path / "lock", "wb") as waiting_file:
+        with cluster.use_mount() as mount_path, open(mount_path / "lock", "wb") as waiting_file:
             time.sleep(2)
             held_file = open(holder_path / "lock", "rb")
             assert try_lock(held_file) and not try_lock(waiting_file)
@@ -48,15 +51,17 @@ def list_disk_modes(cluster):
 
 
 def main():
-    with create_cluster() as cluster:
+    with ConfiguredCluster() as cluster:
         for _ in range(5):
             cluster.add_server([256])
         cluster.bootstrap()
-        contents = cluster.put_files("files", 8, 8 * MIB)
+        contents = put_files(cluster, "files", 8, 8 * MIB)
         backup_path = cluster.directory / "backup"
         cluster.run("metadata", "backup", backup_path)
         cluster.run("job", "set", "system.repair", "--limit", "1MiB/s")  # A real drain takes hours.
-        drains = [cluster.spawn(f"drain-{i}", "disk", "drain", "--server", i) for i in DRAINED_SERVERS]
+        drains = [
+            cluster.start_command(f"drain-{i}", "disk", "drain", "--server", i) for i in DRAINED_SERVERS
+        ]
         wait_until(lambda: list_disk_modes(cluster).count("draining") == len(DRAINED_SERVERS))
         if "--control" not in sys.argv:
             cluster.run("metadata", "backup", backup_path)
@@ -64,13 +69,13 @@ def main():
         cluster.run("job", "remove", "system.repair")
         assert all(drain.wait(60) == 0 for drain in drains)
         for index in DRAINED_SERVERS:
-            cluster.stop("storage", index)
+            cluster.stop(f"storage-{index}")
         cluster.wait_until_healthy()
         arguments = [f"--drained-server={index}" for index in DRAINED_SERVERS]
         restore_backup(cluster, backup_path, *arguments, stopped_servers=DRAINED_SERVERS)
         cluster.run("job", "remove", "system.repair", check=False)
         cluster.wait_until_healthy()
-        print("differences:", cluster.compare_files(contents))
+        print("differences:", compare_files(cluster, contents))
         wait_s = measure_lock_wait(cluster)
         health = cluster.get_status()["health"]
         for index in range(len(cluster.metadata_hosts)):

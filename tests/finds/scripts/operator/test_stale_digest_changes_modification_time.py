@@ -7,31 +7,31 @@ import os
 import sys
 import time
 
-from cluster_support import create_cluster
-from restore_support import mount_cluster, restore_backup
+from harness.configured_cluster import ConfiguredCluster
+from restore_support import restore_backup
 
 EXPECTED_TIME_S = 1_500_000_000
-with create_cluster() as cluster:
+with ConfiguredCluster() as cluster:
     for _ in range(2):
         cluster.add_server([128])
     cluster.bootstrap()
     backup_path = cluster.directory / "backup"
-    with mount_cluster(cluster) as root:
+    with cluster.use_mount() as root:
         (root / ("other" if "--control" in sys.argv else "file")).touch()
         os.mknod(root / ("other-node" if "--control" in sys.argv else "node"))
     cluster.run("metadata", "backup", backup_path)
     restore_backup(cluster, backup_path)
     time.sleep(3)
-    with mount_cluster(cluster) as root:
+    with cluster.use_mount() as root:
         for name in ("file", "node"):
             with open(root / name, "ab") as file:
                 file.write(b"data")
             os.utime(root / name, (EXPECTED_TIME_S, EXPECTED_TIME_S))
     for index in range(2):
-        cluster.stop("storage", index)
+        cluster.stop(f"storage-{index}")
     cluster.run("metadata", "backup", backup_path)
     restore_backup(cluster, backup_path)
-    with mount_cluster(cluster) as root:
+    with cluster.use_mount() as root:
         assert [(root / name).read_bytes() for name in ("file", "node")] == [b"data"] * 2
         actual = [int((root / name).stat().st_mtime) for name in ("file", "node")]
     print(f"expected the modification time {EXPECTED_TIME_S}, got {actual}")

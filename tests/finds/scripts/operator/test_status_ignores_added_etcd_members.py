@@ -7,18 +7,18 @@ import signal
 import sys
 import time
 
-from cluster_support import create_cluster
+from harness.configured_cluster import ConfiguredCluster
 
 
 def main():
-    with create_cluster() as cluster:
+    with ConfiguredCluster() as cluster:
         for _ in range(3):
             cluster.add_server([128])
         cluster.bootstrap()
         if "--control" not in sys.argv:
             cluster.etcd_hosts += [f"{cluster.network}.4", f"{cluster.network}.5"]
             cluster.write_config()
-        cluster.stop("etcd", 2, signal.SIGKILL)
+        cluster.stop("etcd-2", signal.SIGKILL)
         time.sleep(4)
         status = cluster.get_status()
         print("expected: health is degraded, and the problems name each etcd member that is down")

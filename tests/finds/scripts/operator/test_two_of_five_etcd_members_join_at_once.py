@@ -4,20 +4,20 @@ import signal
 import sys
 import time
 
-from cluster_support import create_cluster
+from harness.configured_cluster import ConfiguredCluster
 
 ATTEMPT_COUNT = 12
-with create_cluster(metadata_count=5) as cluster:
+with ConfiguredCluster(metadata_count=5) as cluster:
     for _ in range(2):
         cluster.add_server([128])
     cluster.bootstrap()
     for attempt in range(1, ATTEMPT_COUNT + 1):
         time.sleep(6)  # etcd accepts an addition once its members have been connected for 5 s.
         for index in (3, 4):
-            cluster.stop("etcd", index, signal.SIGKILL)
+            cluster.stop(f"etcd-{index}", signal.SIGKILL)
             shutil.rmtree(cluster.directory / f"etcd-{index}")
         for index in (3, 4):
-            cluster.start("etcd", index)
+            cluster.start_daemon(f"etcd-{index}")
             time.sleep(3 if "--control" in sys.argv else 0)
         deadline = time.monotonic() + 60
         while (result := cluster.run("status", "--wait", 2, check=False)).returncode:
@@ -27,5 +27,5 @@ with create_cluster(metadata_count=5) as cluster:
             for index in (3, 4):
                 if (status := cluster.processes[f"etcd-{index}"].poll()) is not None:
                     print(f"member {index} exited with {status=}, and restarts as under systemd")
-                    cluster.start("etcd", index)
+                    cluster.start_daemon(f"etcd-{index}")
     print(f"healthy after each of {ATTEMPT_COUNT} attempts")

@@ -6,7 +6,9 @@ backup instead. --control does not start the storage servers with the older back
 import sys
 import time
 
-from cluster_support import MIB, create_cluster
+from harness.configured_cluster import ConfiguredCluster
+from harness.files import compare_files, put_files
+from harness.script import MIB
 
 FILE_COUNT = 16
 INSPECTION_TIME_S = 35
@@ -19,13 +21,13 @@ def restore_backup(cluster, name):
 
 
 def main():
-    with create_cluster() as cluster:
+    with ConfiguredCluster() as cluster:
         for _ in range(2):
             cluster.add_server([1024])
         cluster.bootstrap()
-        contents = cluster.put_files("monday", 1, MIB)
+        contents = put_files(cluster, "monday", 1, MIB)
         cluster.run("metadata", "backup", cluster.directory / "older-backup")
-        contents |= cluster.put_files("tuesday", FILE_COUNT, MIB)
+        contents |= put_files(cluster, "tuesday", FILE_COUNT, MIB)
         cluster.run("metadata", "backup", cluster.directory / "newest-backup")
 
         restore_backup(cluster, "older-backup")
@@ -39,7 +41,7 @@ def main():
         cluster.run("metadata", "attach")
         cluster.wait_until_healthy()
         print(cluster.run("fsck", check=False).stdout, end="")
-        differences = cluster.compare_files(contents)
+        differences = compare_files(cluster, contents)
         print(f"expected: all {len(contents)} files of the only backup that was attached")
         print(f"got: {len(differences)} files differ", *differences[:3], sep="\n  ")
         return 1 if differences else 0

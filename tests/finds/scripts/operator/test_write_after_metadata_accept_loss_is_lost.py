@@ -11,7 +11,10 @@ import signal
 import sys
 import time
 
-from cluster_support import MIB, create_cluster, import_fairfs, wait_until
+from harness.build import import_fairfs
+from harness.configured_cluster import ConfiguredCluster
+from harness.script import MIB
+from harness.waiting import wait_until
 
 fairfs = import_fairfs()
 SIZE = 8 * MIB
@@ -52,10 +55,10 @@ def lose_two_metadata_hosts(cluster):
     """Destroy hosts 0 and 1, start host 2 with its old directories, and follow "Accept a loss"."""
     for index in (0, 1):
         for kind in ("metadata", "etcd"):
-            cluster.stop(kind, index, signal.SIGKILL)
+            cluster.stop(f"{kind}-{index}", signal.SIGKILL)
             shutil.rmtree(cluster.directory / f"{kind}-{index}")
     for index in range(len(cluster.servers)):
-        cluster.restart("storage", index)
+        cluster.restart(f"storage-{index}")
     cluster.start_all("etcd")
     cluster.start_all("metadata")
     wait_until(lambda: "accept-loss" in cluster.run("status", check=False).stdout)
@@ -64,7 +67,7 @@ def lose_two_metadata_hosts(cluster):
 
 
 def main():
-    with create_cluster() as cluster:
+    with ConfiguredCluster() as cluster:
         for _ in range(4):
             cluster.add_server([256])
         cluster.bootstrap()
@@ -83,8 +86,8 @@ def main():
         try:
             assert call_writer(connection, "open") == "success"
             time.sleep(6)  # Each metadata server flushes its directory.
-            cluster.stop("metadata", 2)
-            cluster.stop("etcd", 2, signal.SIGKILL)
+            cluster.stop("metadata-2")
+            cluster.stop("etcd-2", signal.SIGKILL)
             assert call_writer(connection, "write", b"b") == "success"
             lose_two_metadata_hosts(cluster)
             time.sleep(5)

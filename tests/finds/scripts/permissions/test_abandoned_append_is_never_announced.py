@@ -7,8 +7,10 @@ import subprocess
 import sys
 import time
 
-import user_mount_support  # noqa: F401 (exit status 2 for harness errors)
-from site_support import IS_CONTROL, Site, get_outcome, report_result, wait_until
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import get_outcome
+from harness.waiting import wait_until
 
 HEADER = b"h" * 100
 MAX_SIZE = 1 << 26
@@ -63,9 +65,9 @@ def check_killed_process(mount_point):
         return check_reader("killed process", reader, HEADER + b"x" * 2_000_000)
 
 
-with Site() as site:
-    site.run("job", "set", "medium", "--limit", "2MiB/s")
-    site.run("job", "set", "slow", "--limit", "100KiB/s")
-    mount_point = site.mount()
+with SharedCluster() as cluster:
+    cluster.run("job", "set", "medium", "--limit", "2MiB/s")
+    cluster.run("job", "set", "slow", "--limit", "100KiB/s")
+    mount_point = cluster.mount()
     failures = [check_library_timeout(mount_point), check_killed_process(mount_point)]
-sys.exit(report_result(any(failures)))
+sys.exit(report_verdict(any(failures)))

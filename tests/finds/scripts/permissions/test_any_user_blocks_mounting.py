@@ -10,8 +10,9 @@ import subprocess
 import sys
 import time
 
-from site_support import ALICE_UID, IS_CONTROL, Site, report_result, start_as
-from user_mount_support import enter_mount_namespace
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID, UserProcess, enter_mount_namespace
 
 LIMIT_PATH = "/proc/sys/fs/fuse/max_pages_limit"
 TIMEOUT_S = 20
@@ -29,19 +30,19 @@ enter_mount_namespace()
 shared_device = os.stat(LIMIT_PATH).st_dev
 subprocess.run(["mount", "-t", "proc", "proc", "/proc"], check=True)
 assert os.stat(LIMIT_PATH).st_dev != shared_device
-with Site() as site:
+with SharedCluster() as cluster:
     read_descriptor, write_descriptor = os.pipe()
-    wait_for_holder = start_as(ALICE_UID, hold_lock, write_descriptor)
+    holder_process = UserProcess(ALICE_UID, hold_lock, write_descriptor)
     os.read(read_descriptor, 1)
-    mount_point = site.directory / "mount"
+    mount_point = cluster.directory / "mount"
     mount_point.mkdir()
-    site.mount_points.append(mount_point)
-    command = subprocess.Popen([site.program, "mount", mount_point])
+    cluster.mount_points.append(mount_point)
+    command = subprocess.Popen([cluster.program, "mount", mount_point])
     try:
         actual = command.wait(TIMEOUT_S)
     except subprocess.TimeoutExpired:
         actual = None
-    os.kill(wait_for_holder.pid, signal.SIGKILL)
-    wait_for_holder()
+    os.kill(holder_process.pid, signal.SIGKILL)
+    holder_process.wait_for_outcome()
     print(f"exit status within {TIMEOUT_S} s: expected 0, got {actual}; after the unlock: {command.wait(30)}")
-sys.exit(report_result(actual is None))
+sys.exit(report_verdict(actual is None))

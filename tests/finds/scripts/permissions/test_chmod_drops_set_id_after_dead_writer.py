@@ -7,7 +7,9 @@ import signal
 import sys
 import time
 
-from site_support import ALICE_UID, IS_CONTROL, Site, call_as, make_home, report_result
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID, call_as, make_home
 
 
 def write_program():
@@ -20,11 +22,11 @@ def write_program():
     os.kill(os.getpid(), signal.SIGKILL)
 
 
-with Site() as site:
-    path = make_home(site.mount(), "home", ALICE_UID) / "program"
+with SharedCluster() as cluster:
+    path = make_home(cluster.mount(), "home", ALICE_UID) / "program"
     call_as(ALICE_UID, write_program)
     time.sleep(0 if IS_CONTROL else 30)  # A session expires after 20 s.
     path.chmod(0o2755)
     mode = path.stat().st_mode & 0o7777
     print(f"expected: mode 2755, or an error; got: success and mode {mode:04o}")
-sys.exit(report_result(mode != 0o2755))
+sys.exit(report_verdict(mode != 0o2755))

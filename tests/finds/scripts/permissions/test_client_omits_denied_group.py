@@ -10,15 +10,17 @@ import sys
 import tempfile
 from pathlib import Path
 
-from site_support import ALICE_UID, BOB_UID, IS_CONTROL, Site, call_as, report_result
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID, BOB_UID, call_as
 from wire_client import Session
 
 DENIED_GID = 61500
 SECRET = b"exam of bob"
 
 
-def read_with_groups(site, groups):
-    session = Session(site.directory, groups)
+def read_with_groups(cluster, groups):
+    session = Session(cluster.directory, groups)
     try:
         file = session.open_file(b"/exam")
     except AssertionError as error:
@@ -37,17 +39,17 @@ def main():
             NSS_WRAPPER_PASSWD=str(passwd_path),
             NSS_WRAPPER_GROUP=str(group_path),
         )
-        with Site() as site:
-            path = site.mount() / "exam"
+        with SharedCluster() as cluster:
+            path = cluster.mount() / "exam"
             path.write_bytes(SECRET)
             os.chown(path, BOB_UID, BOB_UID)
             subprocess.run(["setfacl", "-m", f"g:{DENIED_GID}:---", path], check=True, timeout=60)
             print("through the mount:", call_as(ALICE_UID, path.read_bytes, groups=[DENIED_GID]))
             data = call_as(
-                ALICE_UID, read_with_groups, site, [DENIED_GID] if IS_CONTROL else [], groups=[DENIED_GID]
+                ALICE_UID, read_with_groups, cluster, [DENIED_GID] if IS_CONTROL else [], groups=[DENIED_GID]
             )
             print(f"expected: a refusal\ngot:      {data!r}")
-            return report_result(data == SECRET)
+            return report_verdict(data == SECRET)
 
 
 sys.exit(main())

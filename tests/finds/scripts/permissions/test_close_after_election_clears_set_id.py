@@ -8,7 +8,10 @@ import signal
 import sys
 import time
 
-from site_support import ALICE_UID, IS_CONTROL, Site, make_home, report_result, start_as, wait_until
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID, UserProcess, make_home
+from harness.waiting import wait_until
 
 
 def compare_attributes(first, second, local):
@@ -26,16 +29,16 @@ def compare_attributes(first, second, local):
     return after.st_mode != before.st_mode
 
 
-with Site() as site:
-    first, second = make_home(site.mount("first"), "a", ALICE_UID), site.mount("second") / "a"
-    wait_for_outcome = start_as(ALICE_UID, compare_attributes, first, second, site.local_directory)
-    wait_until((site.local_directory / "ready").exists)
+with SharedCluster() as cluster:
+    first, second = make_home(cluster.mount("first"), "a", ALICE_UID), cluster.mount("second") / "a"
+    user_process = UserProcess(ALICE_UID, compare_attributes, first, second, cluster.local_directory)
+    wait_until((cluster.local_directory / "ready").exists)
     if not IS_CONTROL:
-        servers = json.loads(site.run("status", "--json").stdout)["metadata_servers"]
+        servers = json.loads(cluster.run("status", "--json").stdout)["metadata_servers"]
         index = [server["is_leader"] for server in servers].index(True)
-        pid_path = sorted((site.directory / "run").glob("metadata*.pid"))[index]
+        pid_path = sorted((cluster.directory / "run").glob("metadata*.pid"))[index]
         os.kill(int(pid_path.read_text().split()[0]), signal.SIGKILL)
     time.sleep(5)
-    (site.local_directory / "elected").touch()
-    is_bug_shown = wait_for_outcome()
-sys.exit(report_result(is_bug_shown))
+    (cluster.local_directory / "elected").touch()
+    is_bug_shown = user_process.wait_for_outcome()
+sys.exit(report_verdict(is_bug_shown))

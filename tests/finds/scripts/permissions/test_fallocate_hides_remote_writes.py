@@ -8,14 +8,15 @@ import sys
 import threading
 import time
 
-from site_support import IS_CONTROL, Site, report_result
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
 
 ROUND_COUNT, RECORD = 20, b"x" * 1000
 
 
 def main():
-    with Site() as site:
-        first_path, second_path = site.mount("first") / "data", site.mount("second") / "data"
+    with SharedCluster() as cluster:
+        first_path, second_path = cluster.mount("first") / "data", cluster.mount("second") / "data"
         first_path.write_bytes(RECORD)
         local_descriptor, remote_descriptor = os.open(first_path, os.O_RDWR), os.open(
             second_path, os.O_WRONLY
@@ -50,7 +51,7 @@ def main():
             f"got:      {len(short_lengths)} of {ROUND_COUNT} were short; (length, size) ="
             f" {short_lengths[:5]}"
         )
-        return report_result(bool(short_lengths))
+        return report_verdict(bool(short_lengths))
 
 
 sys.exit(main())

@@ -6,8 +6,9 @@
 import os
 import sys
 
-from site_support import ALICE_UID, BOB_UID, IS_CONTROL, Site, call_as, make_home, report_result
-from user_mount_support import PROJECT_GID, enter_mount_namespace
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID, BOB_UID, PROJECT_GID, call_as, enter_mount_namespace, make_home
 
 
 def move_files():
@@ -17,8 +18,8 @@ def move_files():
 
 
 enter_mount_namespace()
-with Site() as site:
-    mount = site.mount()
+with SharedCluster() as cluster:
+    mount = cluster.mount()
     for name in ("home", "scratch"):
         make_home(mount, name, ALICE_UID if IS_CONTROL else 0, 0o755)
         call_as(ALICE_UID, (make_home(mount / name, "alice", ALICE_UID, 0o755) / "result").write_text, "data")
@@ -33,4 +34,4 @@ with Site() as site:
     actual = call_as(BOB_UID, (mount / "project/home/alice/result").read_text, groups=[PROJECT_GID])
     modes = {path.name: oct(path.stat().st_mode) for path in (mount / "project").iterdir()}
     print(f"a group member's read: {expected=}, {actual=}; {modes=}")
-sys.exit(report_result(actual != expected))
+sys.exit(report_verdict(actual != expected))

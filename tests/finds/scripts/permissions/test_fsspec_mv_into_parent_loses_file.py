@@ -4,9 +4,10 @@ The control gives the inner directory another name.
 """
 import sys
 
-from site_support import IS_CONTROL, Site, report_result
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
 
-with Site():
+with SharedCluster():
     from fairfs.filesystem import FairfsFileSystem
 
     filesystem = FairfsFileSystem(timeout_s=60)
@@ -18,4 +19,4 @@ with Site():
         print("mv raised", repr(error))
     contents = {path: filesystem.cat(path) for path in filesystem.find("/run")}
     print(f"expected: both b'outer' and b'inner' exist; got: {contents}")
-sys.exit(report_result(set(contents.values()) != {b"outer", b"inner"}))
+sys.exit(report_verdict(set(contents.values()) != {b"outer", b"inner"}))

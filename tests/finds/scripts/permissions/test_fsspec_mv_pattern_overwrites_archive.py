@@ -4,9 +4,10 @@ So the next call replaces the archived files. In the control, each call matches 
 """
 import sys
 
-from site_support import IS_CONTROL, Site, report_result
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
 
-with Site():
+with SharedCluster():
     from fairfs.filesystem import FairfsFileSystem
 
     filesystem = FairfsFileSystem(timeout_s=60)
@@ -18,4 +19,4 @@ with Site():
         filesystem.mv("/run*", "/archive/", recursive=True)
     contents = {path: filesystem.cat(path) for path in filesystem.find("/")}
     print(f"expected: /archive/run1/result and /archive/run2/result; got: {contents}")
-sys.exit(report_result(b"day 1" not in contents.values()))
+sys.exit(report_verdict(b"day 1" not in contents.values()))

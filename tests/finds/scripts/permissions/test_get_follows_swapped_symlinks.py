@@ -11,17 +11,19 @@ import stat
 import sys
 import time
 
-from site_support import ALICE_UID, BOB_UID, IS_CONTROL, Site, call_as, make_home, report_result, start_as
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID, BOB_UID, UserProcess, call_as, make_home
 
 AT_FDCWD, RENAME_EXCHANGE = -100, 2
 ATTEMPT_COUNT = 40
 
 
-def check_local_side(site, mount_point):
-    root_file = site.directory / "file_of_root"
+def check_local_side(cluster, mount_point):
+    root_file = cluster.directory / "file_of_root"
     root_file.write_text("private")
     root_file.chmod(0o600)
-    local_home = make_home(site.local_directory, "alice", ALICE_UID)
+    local_home = make_home(cluster.local_directory, "alice", ALICE_UID)
     tree = make_home(mount_point, "tree", ALICE_UID)
     make_home(tree, "empty", ALICE_UID, 0o4777)
     call_as(ALICE_UID, (tree / "data").write_bytes, b"x" * (200 << 20))
@@ -33,9 +35,9 @@ def check_local_side(site, mount_point):
             os.rmdir(local_home / "empty")
             os.symlink(root_file, local_home / "empty")
 
-    wait_for_alice = start_as(ALICE_UID, replace_destination, timeout_s=60)
-    result = site.run("get", "-r", "/tree/.", local_home, check=False)
-    wait_for_alice()
+    alice_process = UserProcess(ALICE_UID, replace_destination, timeout_s=60)
+    result = cluster.run("get", "-r", "/tree/.", local_home, check=False)
+    alice_process.wait_for_outcome()
     mode = stat.S_IMODE(root_file.stat().st_mode)
     print(
         f"local side: expected mode 0600 of root's file, got {mode:04o} (exit"
@@ -44,7 +46,7 @@ def check_local_side(site, mount_point):
     return mode != 0o600
 
 
-def check_remote_side(site, mount_point):
+def check_remote_side(cluster, mount_point):
     alice_home = make_home(mount_point, "alice", ALICE_UID, 0o755)
     bob_home = make_home(mount_point, "bob", BOB_UID, 0o700)
     call_as(BOB_UID, (bob_home / "notes").write_text, "secret of bob")
@@ -66,23 +68,25 @@ def check_remote_side(site, mount_point):
             )
 
     call_as(ALICE_UID, prepare_tree)
-    wait_for_alice = start_as(ALICE_UID, exchange_entries, timeout_s=15)
+    alice_process = UserProcess(ALICE_UID, exchange_entries, timeout_s=15)
     leak_count = 0
     for index in range(ATTEMPT_COUNT):
-        copy = site.local_directory / f"copy{index}"
-        site.run("get", "-r", "/alice", copy, check=False)
+        copy = cluster.local_directory / f"copy{index}"
+        cluster.run("get", "-r", "/alice", copy, check=False)
         texts = [call_as(ALICE_UID, (copy / name / "notes").read_text) for name in ("results", "other")]
         leak_count += "secret of bob" in texts
-    wait_for_alice()
+    alice_process.wait_for_outcome()
     print("alice reads /bob/notes directly:", call_as(ALICE_UID, (bob_home / "notes").read_text))
     print(f"remote side: expected bob's file in no copy; alice reads it in {leak_count} of {ATTEMPT_COUNT}")
     return leak_count != 0
 
 
 def main():
-    with Site() as site:
-        mount_point = site.mount()
-        return report_result(any([check_local_side(site, mount_point), check_remote_side(site, mount_point)]))
+    with SharedCluster() as cluster:
+        mount_point = cluster.mount()
+        return report_verdict(
+            any([check_local_side(cluster, mount_point), check_remote_side(cluster, mount_point)])
+        )
 
 
 sys.exit(main())

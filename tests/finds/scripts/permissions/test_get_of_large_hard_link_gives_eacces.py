@@ -6,17 +6,19 @@ import os
 import shutil
 import sys
 
-from site_support import ALICE_UID, IS_CONTROL, Site, report_result
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID
 
-with Site() as site:
-    mount_point = site.mount()
-    (site.local_directory / "data").write_bytes(b"x" * (9 << 20))
-    (site.local_directory / "data").chmod(0o644)
-    site.run("put", site.local_directory / "data", "/data")
+with SharedCluster() as cluster:
+    mount_point = cluster.mount()
+    (cluster.local_directory / "data").write_bytes(b"x" * (9 << 20))
+    (cluster.local_directory / "data").chmod(0o644)
+    cluster.run("put", cluster.local_directory / "data", "/data")
     if not IS_CONTROL:
         (mount_point / "snapshot").mkdir()
         os.link(mount_point / "data", mount_point / "snapshot/data")
         shutil.rmtree(mount_point / "snapshot")
-    result = site.run("get", "/data", site.local_directory / "copy", uid=ALICE_UID, check=False)
+    result = cluster.run("get", "/data", cluster.local_directory / "copy", uid=ALICE_UID, check=False)
     print(f"expected: status 0; got: status {result.returncode} {result.stderr}")
-sys.exit(report_result(result.returncode != 0))
+sys.exit(report_verdict(result.returncode != 0))

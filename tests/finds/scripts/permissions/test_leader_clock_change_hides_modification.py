@@ -10,7 +10,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from site_support import IS_CONTROL, Site, report_result
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
 
 with tempfile.TemporaryDirectory() as directory:
     flag_path, library_path = Path(directory, "is_slow"), Path(directory, "slow_wall_clock.so")
@@ -20,10 +21,10 @@ with tempfile.TemporaryDirectory() as directory:
     )
     flag_path.touch()
     os.environ["LD_PRELOAD"] = str(library_path)
-    with Site() as site:
+    with SharedCluster() as cluster:
         del os.environ["LD_PRELOAD"]
-        login_path, compute_path = site.mount("login") / "result", site.mount("compute") / "result"
-        backup_path = site.local_directory / "backup"
+        login_path, compute_path = cluster.mount("login") / "result", cluster.mount("compute") / "result"
+        backup_path = cluster.local_directory / "backup"
         if IS_CONTROL:
             flag_path.unlink()
         descriptor = os.open(compute_path, os.O_CREAT | os.O_WRONLY)
@@ -47,4 +48,4 @@ with tempfile.TemporaryDirectory() as directory:
             f"mtime change={after.st_mtime - before.st_mtime:.3f} s "
             f"ctime change={after.st_ctime - before.st_ctime:.3f} s"
         )
-sys.exit(report_result(backup != "new value"))
+sys.exit(report_verdict(backup != "new value"))

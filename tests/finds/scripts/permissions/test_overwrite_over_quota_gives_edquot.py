@@ -6,7 +6,9 @@ import os
 import signal
 import sys
 
-from site_support import ALICE_UID, IS_CONTROL, Site, call_as, make_home, report_result
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID, call_as, make_home
 
 
 def write_file():
@@ -23,13 +25,13 @@ def overwrite_file():
     return os.pwrite(os.open(home / "data", os.O_WRONLY), b"header", 0)
 
 
-with Site() as site:
-    home = make_home(site.mount(), "home", ALICE_UID)
+with SharedCluster() as cluster:
+    home = make_home(cluster.mount(), "home", ALICE_UID)
     call_as(ALICE_UID, write_file)
     (home / "other").write_bytes(bytes(1 << 20))
     os.chown(home / "other", ALICE_UID, ALICE_UID)
-    site.run("quota", "set", ALICE_UID, "--bytes", "512KiB")
+    cluster.run("quota", "set", ALICE_UID, "--bytes", "512KiB")
     size = (home / "data").stat().st_size
     outcome = call_as(ALICE_UID, overwrite_file)
     print(f"pwrite of 6 bytes at offset 0 of {size} bytes: expected: 6; got: {outcome}")
-sys.exit(report_result(outcome != 6))
+sys.exit(report_verdict(outcome != 6))

@@ -6,8 +6,9 @@ import os
 import sys
 import time
 
-from site_support import ALICE_UID, IS_CONTROL, get_outcome, report_result, start_as
-from user_mount_support import UserSite, enter_mount_namespace
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID, UserProcess, enter_mount_namespace, get_outcome
 
 
 def use_file(path, ready_descriptor, continue_descriptor):
@@ -19,19 +20,19 @@ def use_file(path, ready_descriptor, continue_descriptor):
 
 
 enter_mount_namespace()
-with UserSite() as site:
-    path = site.mount("root") / "file"
+with SharedCluster() as cluster:
+    path = cluster.mount("root") / "file"
     path.write_bytes(b"a" * 100)
     path.chmod(0o666)
-    mount_point = site.mount_as(ALICE_UID, "alice")
+    mount_point = cluster.mount_as(ALICE_UID, "alice")
     ready_pipe, continue_pipe = os.pipe(), os.pipe()
-    wait_for_outcome = start_as(ALICE_UID, use_file, mount_point / "file", ready_pipe[1], continue_pipe[0])
+    user_process = UserProcess(ALICE_UID, use_file, mount_point / "file", ready_pipe[1], continue_pipe[0])
     os.read(ready_pipe[0], 1)
-    site.run("umount", "--force", mount_point, uid=0 if IS_CONTROL else ALICE_UID)
+    cluster.run("umount", "--force", mount_point, uid=0 if IS_CONTROL else ALICE_UID)
     with path.open("ab") as file:
         file.write(b"b" * 100)
     time.sleep(2)
     os.write(continue_pipe[1], b".")
-    copied, written = wait_for_outcome()
+    copied, written = user_process.wait_for_outcome()
 print(f"pwrite: expected an error, got {written}; sendfile of the 200 bytes gave {copied}")
-sys.exit(report_result(written == 1))
+sys.exit(report_verdict(written == 1))

@@ -6,8 +6,9 @@ import os
 import sys
 import time
 
-from site_support import ALICE_UID, IS_CONTROL, call_as, get_outcome, report_result
-from user_mount_support import PROJECT_GID, UserSite, enter_mount_namespace
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID, PROJECT_GID, call_as, enter_mount_namespace, get_outcome
 
 
 def get_renamed_working_directory(parent):
@@ -22,12 +23,12 @@ def get_renamed_working_directory(parent):
 
 
 enter_mount_namespace()
-with UserSite() as site:
-    directory = site.mount("root") / "project"
+with SharedCluster() as cluster:
+    directory = cluster.mount("root") / "project"
     directory.mkdir()
     os.chown(directory, 0, PROJECT_GID)
     directory.chmod(0o2775 if IS_CONTROL else 0o2770)
-    parent = site.mount_as(ALICE_UID, "alice") / "project"
+    parent = cluster.mount_as(ALICE_UID, "alice") / "project"
     actual = call_as(ALICE_UID, get_renamed_working_directory, parent, groups=[PROJECT_GID])
 print(f"getcwd: expected {parent / 'done'}, got {actual}")
-sys.exit(report_result(actual != str(parent / "done")))
+sys.exit(report_verdict(actual != str(parent / "done")))

@@ -9,8 +9,9 @@ import os
 import sys
 import time
 
-from site_support import ALICE_UID, IS_CONTROL, call_as, get_outcome, report_result
-from user_mount_support import UserSite, enter_mount_namespace
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID, call_as, enter_mount_namespace, get_outcome
 
 PR_SET_DUMPABLE = 4
 
@@ -30,7 +31,7 @@ def truncate_hard_link(directory):
 
 
 enter_mount_namespace()
-with UserSite() as site:
-    actual = call_as(ALICE_UID, truncate_hard_link, site.mount_as(ALICE_UID, "alice"))
+with SharedCluster() as cluster:
+    actual = call_as(ALICE_UID, truncate_hard_link, cluster.mount_as(ALICE_UID, "alice"))
 print(f"sendfile count and mapped byte: expected (10, 0), got {actual}")
-sys.exit(report_result(actual != (10, 0)))
+sys.exit(report_verdict(actual != (10, 0)))

@@ -7,8 +7,17 @@ import os
 import sys
 import time
 
-from site_support import ALICE_UID, BOB_UID, IS_CONTROL, get_outcome, report_result, start_as
-from user_mount_support import PROJECT_GID, UserSite, enter_mount_namespace
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import (
+    ALICE_UID,
+    BOB_UID,
+    PROJECT_GID,
+    UserProcess,
+    call_as,
+    enter_mount_namespace,
+    get_outcome,
+)
 
 DURATION_S = 8
 
@@ -38,17 +47,17 @@ def read_symlinks(directory):
 
 
 enter_mount_namespace()
-with UserSite() as site:
-    directory = site.mount("root") / "project"
+with SharedCluster() as cluster:
+    directory = cluster.mount("root") / "project"
     directory.mkdir()
     os.chown(directory, 0, PROJECT_GID)
     directory.chmod(0o2775 if IS_CONTROL else 0o2770)
     (directory / "run").write_text("data")
     (directory / "latest").symlink_to("run")
     (directory / "constant").symlink_to("run")
-    own_directory = site.mount_as(ALICE_UID, "alice") / "project"
-    wait_for_writer = start_as(BOB_UID, replace_symlink, groups=[PROJECT_GID])
-    replaced, unchanged = start_as(ALICE_UID, read_symlinks, own_directory, groups=[PROJECT_GID])()
-    assert wait_for_writer() is None
+    own_directory = cluster.mount_as(ALICE_UID, "alice") / "project"
+    writer_process = UserProcess(BOB_UID, replace_symlink, groups=[PROJECT_GID])
+    replaced, unchanged = call_as(ALICE_UID, read_symlinks, own_directory, groups=[PROJECT_GID])
+    assert writer_process.wait_for_outcome() is None
 print(f"expected only 'data'; got {replaced} for the replaced symlink, then {unchanged} for an unchanged one")
-sys.exit(report_result(set(replaced) | set(unchanged) != {"data"}))
+sys.exit(report_verdict(set(replaced) | set(unchanged) != {"data"}))

@@ -1,8 +1,13 @@
 """WRONG47 persists on a user's mount if the moved tree is below a search-only (0711) directory. --control
 uses 0755.
 """
-from site_support import ALICE_UID, IS_CONTROL, call_as, make_home, os, report_result, sys, time
-from user_mount_support import UserSite, enter_mount_namespace
+import os
+import sys
+import time
+
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID, call_as, enter_mount_namespace, make_home
 
 enter_mount_namespace()
 
@@ -17,10 +22,10 @@ def rename_former_ancestor():
     return os.rename(home_a / "old", "old")
 
 
-with UserSite() as site:
-    mount_b = site.mount("b")
+with SharedCluster() as cluster:
+    mount_b = cluster.mount("b")
     make_home(make_home(mount_b, "home", 0, 0o755 if IS_CONTROL else 0o711), "alice", ALICE_UID)
-    mount_a = site.mount_as(ALICE_UID, "a")
+    mount_a = cluster.mount_as(ALICE_UID, "a")
     actual = call_as(ALICE_UID, rename_former_ancestor)
 print("rename: expected None, got", actual)
-sys.exit(report_result(actual is not None))
+sys.exit(report_verdict(actual is not None))

@@ -1,19 +1,14 @@
 """On a user's mount below a 0711 directory, ".." stays the old parent after another node's move. --control
 uses 0755.
 """
-from site_support import (
-    ALICE_UID,
-    IS_CONTROL,
-    Path,
-    call_as,
-    get_outcome,
-    make_home,
-    os,
-    report_result,
-    sys,
-    time,
-)
-from user_mount_support import UserSite, enter_mount_namespace
+import os
+import sys
+import time
+from pathlib import Path
+
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID, call_as, enter_mount_namespace, get_outcome, make_home
 
 enter_mount_namespace()
 
@@ -30,11 +25,11 @@ def write_to_parent():
     return [get_outcome((home_b / name / "result").read_text) for name in ("old", "new")]
 
 
-with UserSite() as site:
-    mount_b = site.mount("b")
+with SharedCluster() as cluster:
+    mount_b = cluster.mount("b")
     make_home(make_home(mount_b, "home", 0, 0o755 if IS_CONTROL else 0o711), "alice", ALICE_UID)
-    mount_a = site.mount_as(ALICE_UID, "a")
+    mount_a = cluster.mount_as(ALICE_UID, "a")
     actual = call_as(ALICE_UID, write_to_parent)
 expected = ["earlier result", "later result"]
 print(f"old/result and new/result: expected {expected}, got {actual}")
-sys.exit(report_result(actual != expected))
+sys.exit(report_verdict(actual != expected))

@@ -8,14 +8,16 @@ import fcntl
 import os
 import sys
 
-from site_support import ALICE_UID, BOB_UID, IS_CONTROL, Site, call_as, make_home, report_result
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID, BOB_UID, call_as, make_home
 from wire_client import Session, pack
 
 SECRET = b"secret of bob"
 
 
-def read_by_inode(site, base_inode, path):
-    session = Session(site.directory)
+def read_by_inode(cluster, base_inode, path):
+    session = Session(cluster.directory)
     try:
         file = session.open_file(path, base=base_inode)
     except AssertionError as error:
@@ -23,14 +25,14 @@ def read_by_inode(site, base_inode, path):
     return session.read_first_bytes(file, len(SECRET))
 
 
-def query_lock(site, inode):
-    code, body, _ = Session(site.directory).call(556, pack("QBBQQQI", inode, 0, 2, 0, 2**64 - 1, 0, 0))
+def query_lock(cluster, inode):
+    code, body, _ = Session(cluster.directory).call(556, pack("QBBQQQI", inode, 0, 2, 0, 2**64 - 1, 0, 0))
     return code == 0 and body[0] == 1
 
 
 def main():
-    with Site() as site:
-        mount_point = site.mount()
+    with SharedCluster() as cluster:
+        mount_point = cluster.mount()
         project = make_home(mount_point, "project", BOB_UID, 0o755)
         shared = make_home(project, "shared", BOB_UID, 0o1777)
         call_as(ALICE_UID, (shared / "alice").mkdir)
@@ -43,19 +45,19 @@ def main():
                 fcntl.lockf(locked_file, fcntl.LOCK_EX)
             print(
                 "by path:",
-                site.run(
+                cluster.run(
                     "get", "/project/shared/new_results", "-", uid=ALICE_UID, check=False
                 ).stderr.strip(),
             )
             data = call_as(
-                ALICE_UID, read_by_inode, site, (shared / "alice").stat().st_ino, b"../new_results"
+                ALICE_UID, read_by_inode, cluster, (shared / "alice").stat().st_ino, b"../new_results"
             )
-            is_lock_visible = call_as(ALICE_UID, query_lock, site, (shared / "new_results").stat().st_ino)
+            is_lock_visible = call_as(ALICE_UID, query_lock, cluster, (shared / "new_results").stat().st_ino)
         print(
             f"expected: a refusal of the open, and of TestLock\ngot:      {data!r}; the lock is reported:"
             f" {is_lock_visible}"
         )
-        return report_result(data == SECRET or is_lock_visible is True)
+        return report_verdict(data == SECRET or is_lock_visible is True)
 
 
 sys.exit(main())

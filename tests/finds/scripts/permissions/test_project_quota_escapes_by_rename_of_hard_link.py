@@ -5,18 +5,20 @@ With --control, the second link stays in the project.
 import os
 import sys
 
-from site_support import ALICE_UID, IS_CONTROL, Site, call_as, get_outcome, make_home, report_result
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID, call_as, get_outcome, make_home
 
 MIB = 1 << 20
 LIMIT_MIB, FILE_SIZE_MIB, FILE_COUNT = 10, 8, 20
 
 
 def main():
-    with Site() as site:
-        mount_point = site.mount()
+    with SharedCluster() as cluster:
+        mount_point = cluster.mount()
         project = make_home(mount_point, "ocean", ALICE_UID)
         home = make_home(mount_point, "alice", ALICE_UID)
-        site.run("quota", "set", "--project", "/ocean", "--bytes", f"{LIMIT_MIB}MiB")
+        cluster.run("quota", "set", "--project", "/ocean", "--bytes", f"{LIMIT_MIB}MiB")
 
         def fill_project():
             for index in range(FILE_COUNT):
@@ -35,10 +37,10 @@ def main():
 
         outcome = call_as(ALICE_UID, fill_project)
         stored_mib = sum(path.stat().st_size for path in project.glob("data*")) // MIB
-        print(site.run("quota", "list", "--projects").stdout, end="")
+        print(cluster.run("quota", "list", "--projects").stdout, end="")
         print(f"expected: EDQUOT, with at most {LIMIT_MIB} MiB and one segment in /ocean")
         print(f"got:      {outcome}, with {stored_mib} MiB in /ocean")
-        return report_result(outcome == "no error")
+        return report_verdict(outcome == "no error")
 
 
 sys.exit(main())

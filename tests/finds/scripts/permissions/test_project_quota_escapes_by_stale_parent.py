@@ -6,7 +6,9 @@ that link.
 import os
 import sys
 
-from site_support import ALICE_UID, IS_CONTROL, Site, call_as, get_outcome, make_home, report_result
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID, call_as, get_outcome, make_home
 
 
 def store_files():
@@ -30,12 +32,12 @@ def store_files():
         (outside / "empty").rmdir()
 
 
-with Site() as site:
-    mount_point = site.mount()
+with SharedCluster() as cluster:
+    mount_point = cluster.mount()
     project, outside = (make_home(mount_point, name, ALICE_UID) for name in ("project", "outside"))
-    site.run("quota", "set", "--project", "/project", "--bytes", "10MiB")
+    cluster.run("quota", "set", "--project", "/project", "--bytes", "10MiB")
     assert call_as(ALICE_UID, store_files) is None
     byte_count = sum(path.stat().st_size for path in project.iterdir())
-    print(site.run("quota", "list", "--projects").stdout)
+    print(cluster.run("quota", "list", "--projects").stdout)
     print(f"expected: EXDEV, and at most 10 MiB in the project; got: {byte_count >> 20} MiB")
-sys.exit(report_result(byte_count > 10 << 20))
+sys.exit(report_verdict(byte_count > 10 << 20))

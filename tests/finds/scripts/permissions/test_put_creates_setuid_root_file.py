@@ -7,13 +7,15 @@ import stat
 import subprocess
 import sys
 
-from site_support import ALICE_UID, IS_CONTROL, Site, call_as, report_result
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID, call_as
 
 
 def main():
-    with Site() as site:
-        mount_point = site.mount("mount", "-o", "suid")
-        source = site.local_directory / "tree"
+    with SharedCluster() as cluster:
+        mount_point = cluster.mount("mount", "-o", "suid")
+        source = cluster.local_directory / "tree"
 
         def prepare_tree():
             source.mkdir()
@@ -22,7 +24,7 @@ def main():
 
         call_as(ALICE_UID, prepare_tree)
         subprocess.run(["cp", "-r", source, mount_point / "reference"], check=True, timeout=60)
-        site.run("put", "-r", source, "/tree")
+        cluster.run("put", "-r", source, "/tree")
         for label, path in (
             ("source", source),
             ("cp -r", mount_point / "reference"),
@@ -42,7 +44,7 @@ def main():
             f"expected: alice runs the copy with effective uid {ALICE_UID}\ngot:      effective uid"
             f" {effective_uid}"
         )
-        return report_result(status.st_uid == 0 and status.st_mode & (stat.S_ISUID | stat.S_ISGID) != 0)
+        return report_verdict(status.st_uid == 0 and status.st_mode & (stat.S_ISUID | stat.S_ISGID) != 0)
 
 
 sys.exit(main())

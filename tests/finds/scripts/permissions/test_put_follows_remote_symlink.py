@@ -6,16 +6,18 @@ import os
 import subprocess
 import sys
 
-from site_support import ALICE_UID, BOB_UID, IS_CONTROL, Site, call_as, make_home, report_result
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID, BOB_UID, call_as, make_home
 
 
 def main():
-    with Site() as site:
-        mount_point = site.mount()
+    with SharedCluster() as cluster:
+        mount_point = cluster.mount()
         alice_home = make_home(mount_point, "alice", ALICE_UID)
         bob_home = make_home(mount_point, "bob", BOB_UID)
         call_as(BOB_UID, (bob_home / "job.sh").write_text, "data of bob")
-        source = site.local_directory / "project"
+        source = cluster.local_directory / "project"
 
         def prepare_trees():
             (source / "scripts").mkdir(parents=True)
@@ -32,11 +34,11 @@ def main():
             ["cp", "-r", source, alice_home], capture_output=True, text=True, timeout=60
         )
         print(f"reference, cp -r through the mount: exit {reference.returncode} {reference.stderr.strip()}")
-        result = site.run("put", "-r", source, "/alice", check=False)
+        result = cluster.run("put", "-r", source, "/alice", check=False)
         print(f"fairfs put -r project /alice: exit {result.returncode} {result.stderr.strip()}")
         contents = (bob_home / "job.sh").read_text()
         print(f"expected: /bob/job.sh holds 'data of bob'\ngot:      /bob/job.sh holds {contents!r}")
-        return report_result(contents != "data of bob")
+        return report_verdict(contents != "data of bob")
 
 
 sys.exit(main())

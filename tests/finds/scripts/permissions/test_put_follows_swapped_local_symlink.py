@@ -7,17 +7,19 @@ import ctypes
 import os
 import sys
 
-from site_support import ALICE_UID, BOB_UID, IS_CONTROL, Site, call_as, make_home, report_result, start_as
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID, BOB_UID, UserProcess, call_as, make_home
 
 AT_FDCWD, RENAME_EXCHANGE = -100, 2
 ATTEMPT_COUNT = 40
 
 
 def main():
-    with Site() as site:
-        mount_point = site.mount()
-        alice_home = make_home(site.local_directory, "alice", ALICE_UID, 0o755)
-        bob_home = make_home(site.local_directory, "bob", BOB_UID, 0o700)
+    with SharedCluster() as cluster:
+        mount_point = cluster.mount()
+        alice_home = make_home(cluster.local_directory, "alice", ALICE_UID, 0o755)
+        bob_home = make_home(cluster.local_directory, "bob", BOB_UID, 0o700)
         call_as(BOB_UID, (bob_home / "notes").write_text, "secret of bob")
 
         def prepare_tree():
@@ -37,17 +39,17 @@ def main():
                 )
 
         call_as(ALICE_UID, prepare_tree)
-        wait_for_alice = start_as(ALICE_UID, exchange_entries, timeout_s=15)
+        alice_process = UserProcess(ALICE_UID, exchange_entries, timeout_s=15)
         leak_count = 0
         for index in range(ATTEMPT_COUNT):
-            site.run("put", "-r", alice_home, f"/copy{index}", check=False)
+            cluster.run("put", "-r", alice_home, f"/copy{index}", check=False)
             paths = [mount_point / f"copy{index}" / name / "notes" for name in ("results", "other")]
             leak_count += "secret of bob" in [call_as(ALICE_UID, path.read_text) for path in paths]
-        wait_for_alice()
+        alice_process.wait_for_outcome()
         print(
             f"expected: bob's file is in no copy\ngot:      alice reads it in {leak_count} of {ATTEMPT_COUNT}"
         )
-        return report_result(leak_count != 0)
+        return report_verdict(leak_count != 0)
 
 
 sys.exit(main())

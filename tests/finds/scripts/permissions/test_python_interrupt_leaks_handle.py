@@ -8,7 +8,8 @@ import signal
 import sys
 import time
 
-from site_support import IS_CONTROL, Site, report_result
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
 
 is_armed = False
 
@@ -18,7 +19,7 @@ def handle_alarm(*_):
         raise KeyboardInterrupt
 
 
-with Site() as site:
+with SharedCluster() as cluster:
     import fairfs
 
     client = fairfs.Client(timeout_s=60)
@@ -38,4 +39,4 @@ with Site() as site:
     time.sleep(10)
     open_count = sum(not attributes.is_size_exact for attributes in client.list_directory("/files").values())
     print(f"expected: no file has a writer 10 s later; got: {open_count} of 200")
-sys.exit(report_result(open_count != 0))
+sys.exit(report_verdict(open_count != 0))

@@ -6,7 +6,9 @@ With --control, there is one file fewer.
 import os
 import sys
 
-from site_support import ALICE_UID, IS_CONTROL, Site, call_as, report_result
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID, call_as
 
 FILE_SIZE, FILE_COUNT = 2**55, 511 if IS_CONTROL else 512
 
@@ -18,14 +20,14 @@ def create_sparse_files(directory):
 
 
 def main():
-    with Site() as site:
-        mount_point = site.mount()
+    with SharedCluster() as cluster:
+        mount_point = cluster.mount()
         assert call_as(ALICE_UID, create_sparse_files, mount_point) is None
-        site.run("quota", "set", ALICE_UID, "--bytes", "10MiB")
-        print(site.run("quota", "list", uid=ALICE_UID).stdout, end="")
+        cluster.run("quota", "set", ALICE_UID, "--bytes", "10MiB")
+        print(cluster.run("quota", "list", uid=ALICE_UID).stdout, end="")
         outcome = call_as(ALICE_UID, (mount_point / "new").write_bytes, b"data")
         print(f"expected: about 16 EiB in use, and EDQUOT for a write\ngot:      {outcome}")
-        return report_result(outcome != "EDQUOT")
+        return report_verdict(outcome != "EDQUOT")
 
 
 sys.exit(main())

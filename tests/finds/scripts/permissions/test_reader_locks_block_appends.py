@@ -7,14 +7,16 @@ import os
 import signal
 import sys
 
-from site_support import ALICE_UID, BOB_UID, IS_CONTROL, Site, call_as, report_result, start_as
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID, BOB_UID, UserProcess, call_as
 
 LOCK_COUNT = 8191 if IS_CONTROL else 8192
 
 
 def main():
-    with Site() as site:
-        path = site.mount() / "log"
+    with SharedCluster() as cluster:
+        path = cluster.mount() / "log"
         call_as(ALICE_UID, path.write_bytes, b"first line\n")
         reader_pipe = os.pipe()
 
@@ -25,16 +27,16 @@ def main():
             os.write(reader_pipe[1], b".")
             signal.pause()
 
-        wait_for_reader = start_as(BOB_UID, hold_read_locks, timeout_s=300)
+        reader_process = UserProcess(BOB_UID, hold_read_locks, timeout_s=300)
         os.close(reader_pipe[1])
-        assert os.read(reader_pipe[0], 1) == b".", wait_for_reader()
+        assert os.read(reader_pipe[0], 1) == b".", reader_process.wait_for_outcome()
         outcome = call_as(
             ALICE_UID, lambda: os.write(os.open(path, os.O_WRONLY | os.O_APPEND), b"second line\n")
         )
-        os.kill(wait_for_reader.pid, signal.SIGKILL)
-        wait_for_reader()
+        os.kill(reader_process.pid, signal.SIGKILL)
+        reader_process.wait_for_outcome()
         print(f"expected: the owner's append writes 12 bytes\ngot:      {outcome}")
-        return report_result(outcome != 12)
+        return report_verdict(outcome != 12)
 
 
 sys.exit(main())

@@ -14,17 +14,10 @@ import subprocess
 import sys
 import time
 
-from site_support import (
-    ALICE_UID,
-    BOB_UID,
-    IS_CONTROL,
-    Site,
-    call_as,
-    get_outcome,
-    report_result,
-    start_as,
-    wait_until,
-)
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID, BOB_UID, UserProcess, call_as, get_outcome
+from harness.waiting import wait_until
 
 IS_PAUSED = "--pause" in sys.argv
 PAUSE_S = 25
@@ -53,15 +46,15 @@ def check_file(first_path, second_path, alice_pipe, parent_pipe):
 
 
 def main():
-    with Site() as site:
-        first_mount = site.directory / "first"
+    with SharedCluster() as cluster:
+        first_mount = cluster.directory / "first"
         first_mount.mkdir()
-        mount_process = subprocess.Popen([site.program, "mount", "--foreground", first_mount])
-        site.mount_points.append(first_mount)
+        mount_process = subprocess.Popen([cluster.program, "mount", "--foreground", first_mount])
+        cluster.mount_points.append(first_mount)
         wait_until(first_mount.is_mount)
-        first_path, second_path = first_mount / "data", site.mount("second") / "data"
+        first_path, second_path = first_mount / "data", cluster.mount("second") / "data"
         call_as(ALICE_UID, second_path.write_bytes, bytes(FILE_SIZE))
-        site.run("job", "set", "ocean", "--weight", 8)
+        cluster.run("job", "set", "ocean", "--weight", 8)
 
         def start_bob():
             reader = subprocess.Popen(
@@ -78,7 +71,7 @@ def main():
 
         bob_process = start_bob() if IS_CONTROL else None
         alice_pipe, parent_pipe = os.pipe(), os.pipe()
-        wait_for_alice = start_as(ALICE_UID, check_file, first_path, second_path, alice_pipe, parent_pipe)
+        alice_process = UserProcess(ALICE_UID, check_file, first_path, second_path, alice_pipe, parent_pipe)
         os.read(alice_pipe[0], 1)
         bob_process = bob_process or start_bob()
         if IS_PAUSED:
@@ -88,9 +81,9 @@ def main():
             mount_process.send_signal(signal.SIGCONT)
             time.sleep(8)
         else:
-            site.run("job", "set", "ocean", "--owner", ALICE_UID)
+            cluster.run("job", "set", "ocean", "--owner", ALICE_UID)
         os.write(parent_pipe[1], b".")
-        outcome = wait_for_alice()
+        outcome = alice_process.wait_for_outcome()
         bob_process.communicate()
         expected = {
             "stale mapped reads": 0,
@@ -99,7 +92,7 @@ def main():
             "open": None,
         }
         print(f"expected: {expected}\ngot:      {outcome}")
-        return report_result(outcome != expected)
+        return report_verdict(outcome != expected)
 
 
 sys.exit(main())

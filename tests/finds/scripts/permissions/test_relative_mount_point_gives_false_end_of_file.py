@@ -6,18 +6,18 @@ import os
 import subprocess
 import sys
 
-import user_mount_support  # noqa: F401 (exit status 2 for harness errors)
-from site_support import IS_CONTROL, Site, report_result
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
 
-with Site() as site:
-    working_directory, mount_point = site.directory / "build", site.directory / "scratch"
+with SharedCluster() as cluster:
+    working_directory, mount_point = cluster.directory / "build", cluster.directory / "scratch"
     working_directory.mkdir()
     mount_point.mkdir()
-    site.mount_points.append(mount_point)
-    subprocess.run([site.program, "mount", "../scratch"], cwd=working_directory, check=True, timeout=60)
+    cluster.mount_points.append(mount_point)
+    subprocess.run([cluster.program, "mount", "../scratch"], cwd=working_directory, check=True, timeout=60)
     if not IS_CONTROL:
         working_directory.rmdir()
-    with open(site.mount("other") / "file", "wb", buffering=0) as writer:
+    with open(cluster.mount("other") / "file", "wb", buffering=0) as writer:
         writer.write(b"a" * 100)
         with open(mount_point / "file", "rb") as reader:
             output = os.memfd_create("output")
@@ -25,4 +25,4 @@ with Site() as site:
             writer.write(b"b" * 100)
             actual = os.sendfile(output, reader.fileno(), 0, 1000)
 print(f"sendfile after another mount's write: expected 200, got {actual}")
-sys.exit(report_result(actual != 200))
+sys.exit(report_verdict(actual != 200))

@@ -13,7 +13,9 @@ import sys
 import time
 from pathlib import Path
 
-from site_support import BOB_UID, IS_CONTROL, Site, report_result, start_as
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import BOB_UID, UserProcess
 
 SESSION_EXPIRY_S = 25
 
@@ -33,17 +35,17 @@ def start_writer(path, open_file):
         os.write(writer_pipe[1], b".")
         signal.pause()
 
-    wait_for_writer = start_as(BOB_UID, write_after_chmod)
+    writer_process = UserProcess(BOB_UID, write_after_chmod)
     os.read(writer_pipe[0], 1)
     path.chmod(0o6755)
     os.write(parent_pipe[1], b".")
     os.read(writer_pipe[0], 1)
-    return wait_for_writer
+    return writer_process
 
 
-def kill_writer(wait_for_writer):
-    os.kill(wait_for_writer.pid, signal.SIGKILL)
-    wait_for_writer()
+def kill_writer(writer_process):
+    os.kill(writer_process.pid, signal.SIGKILL)
+    writer_process.wait_for_outcome()
 
 
 def check_program(label, path, is_executed=True):
@@ -65,12 +67,14 @@ def open_with_library(remote_path):
 
 
 def main():
-    with Site() as site:
-        first_mount, second_mount = site.mount("first", "-o", "suid"), site.mount("second", "-o", "suid")
+    with SharedCluster() as cluster:
+        first_mount, second_mount = cluster.mount("first", "-o", "suid"), cluster.mount(
+            "second", "-o", "suid"
+        )
         print(
             f"expected: mode 0755 once the write of uid {BOB_UID} has returned, and effective uid {BOB_UID}"
         )
-        local_path = site.local_directory / "program"
+        local_path = cluster.local_directory / "program"
         writer = start_writer(local_path, lambda: open(local_path, "r+b", buffering=0))
         check_program("local file system, descriptor open", local_path, is_executed=False)
         kill_writer(writer)
@@ -85,7 +89,7 @@ def main():
         is_bug_shown |= check_program(
             f"library, {SESSION_EXPIRY_S} s after SIGKILL of the writer", second_mount / "b"
         )
-        return report_result(is_bug_shown)
+        return report_verdict(is_bug_shown)
 
 
 sys.exit(main())

@@ -6,8 +6,9 @@ import os
 import subprocess
 import sys
 
-import user_mount_support  # noqa: F401 (exit status 2 for harness errors)
-from site_support import BUILD_DIRECTORY, IS_CONTROL, SOURCE_DIRECTORY, Site, report_result
+from harness.build import BUILD_DIRECTORY, SOURCE_DIRECTORY
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
 
 SLURM_CONFIG = """ClusterName=test
 SlurmctldHost=localhost(127.0.0.1)
@@ -42,8 +43,8 @@ if "--in-namespace" not in sys.argv:
     os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv, "--in-namespace"])
 assert os.readlink("/proc/self/ns/net") != os.readlink(f"/proc/{os.getppid()}/ns/net")
 subprocess.run("ip link set lo up && ip address add 127.0.0.2/8 dev lo", shell=True, check=True)
-with Site() as site:
-    directory = site.directory / "slurm"
+with SharedCluster() as cluster:
+    directory = cluster.directory / "slurm"
     directory.mkdir()
     (directory / "slurm.conf").write_text(SLURM_CONFIG.format(directory=directory))
     environment = {
@@ -62,4 +63,4 @@ with Site() as site:
     names = [f"slurm.{job_id}.test" for job_id in (directory / "job_ids").read_text().split()]
 weight = sum(int(weights[name]) for name in set(names))
 print(f"the tasks' jobs are {names}: expected a total weight of 4, got {weight}")
-sys.exit(report_result(weight != 4))
+sys.exit(report_verdict(weight != 4))

@@ -9,7 +9,9 @@ import tempfile
 import threading
 from pathlib import Path
 
-from site_support import ALICE_UID, IS_CONTROL, Site, call_as, report_result
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID, call_as
 
 GID = 61500
 ROOT_ENTRY = "root:x:0:0::/:/bin/sh\n"
@@ -32,8 +34,8 @@ def main():
             NSS_WRAPPER_PASSWD=str(passwd_path),
             NSS_WRAPPER_GROUP=str(group_path),
         )
-        with Site() as site:
-            path = site.mount() / "group"
+        with SharedCluster() as cluster:
+            path = cluster.mount() / "group"
             path.mkdir(0o770)
             (path / "file").touch()
             os.chown(path, 0, GID)
@@ -45,7 +47,7 @@ def main():
             names = call_as(ALICE_UID, list_group_directory, groups=[GID])
             timer.join()
             print(f"expected: ['file']\ngot:      {names}")
-            return report_result(names != ["file"])
+            return report_verdict(names != ["file"])
 
 
 sys.exit(main())

@@ -8,16 +8,18 @@ import signal
 import sys
 import time
 
-from site_support import ALICE_UID, BOB_UID, IS_CONTROL, Site, call_as, make_home, report_result, start_as
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID, BOB_UID, UserProcess, call_as, make_home
 
 STAT_TIMEOUT_S = 40
 
 
 def main():
-    with Site() as site:
-        mount_point = site.mount()
+    with SharedCluster() as cluster:
+        mount_point = cluster.mount()
         home = make_home(mount_point, "alice", ALICE_UID, 0o755)
-        result = site.run(
+        result = cluster.run(
             "layout",
             "set",
             "/alice",
@@ -27,7 +29,7 @@ def main():
             check=False,
         )
         print(
-            f"layout set on a cluster of {site.server_count} servers: exit"
+            f"layout set on a cluster of {cluster.server_count} servers: exit"
             f" {result.returncode} {result.stderr.strip()}"
         )
         os.setxattr(home, "user.fairfs.write_behind", b"16MiB")
@@ -36,19 +38,19 @@ def main():
             os.write(os.open(home / "output", os.O_CREAT | os.O_WRONLY, 0o644), b"data")
             signal.pause()
 
-        wait_for_writer = start_as(ALICE_UID, write_and_pause)
+        writer_process = UserProcess(ALICE_UID, write_and_pause)
         time.sleep(2)
         size = call_as(BOB_UID, lambda: (home / "output").stat().st_size, timeout_s=STAT_TIMEOUT_S)
         print(
             f"expected: an error from `layout set` or the write, or bob's stat returns in {STAT_TIMEOUT_S} s"
         )
         print(f"got:      bob's stat: {size}")
-        os.kill(wait_for_writer.pid, signal.SIGKILL)
-        wait_for_writer()
-        print("status:", site.run("status").stdout.splitlines()[0])
-        remount = site.run("remount", mount_point, check=False)
+        os.kill(writer_process.pid, signal.SIGKILL)
+        writer_process.wait_for_outcome()
+        print("status:", cluster.run("status").stdout.splitlines()[0])
+        remount = cluster.run("remount", mount_point, check=False)
         print(f"remount after the writer's exit: exit {remount.returncode} {remount.stderr.strip()}")
-        return report_result(not isinstance(size, int))
+        return report_verdict(not isinstance(size, int))
 
 
 sys.exit(main())

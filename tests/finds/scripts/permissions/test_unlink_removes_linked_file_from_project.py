@@ -5,15 +5,17 @@
 import os
 import sys
 
-from site_support import IS_CONTROL, Site, get_outcome, report_result
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import get_outcome
 
-with Site() as site:
-    mount = site.mount()
+with SharedCluster() as cluster:
+    mount = cluster.mount()
     project = mount / "project"
     project.mkdir()
     (mount / "original").write_bytes(bytes(8 << 20))
     os.link(mount / "original", project / "file")
-    site.run("quota", "set", "--project", "/project", "--bytes", "16MiB")
+    cluster.run("quota", "set", "--project", "/project", "--bytes", "16MiB")
     os.link(project / "file", project / "temporary")
     if not IS_CONTROL:
         (project / "temporary").unlink()
@@ -26,4 +28,4 @@ with Site() as site:
     )
 expected = 8, None, "EDQUOT"
 print(f"charged MiB, link within the project, extension to 1 GiB: {expected=}, {actual=}")
-sys.exit(report_result(actual != expected))
+sys.exit(report_verdict(actual != expected))

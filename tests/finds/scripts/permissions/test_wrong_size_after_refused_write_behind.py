@@ -7,7 +7,9 @@ import signal
 import sys
 import time
 
-from site_support import ALICE_UID, BOB_UID, IS_CONTROL, Site, call_as, get_outcome, report_result, start_as
+from harness.local_cluster import SharedCluster
+from harness.script import IS_CONTROL, report_verdict
+from harness.users import ALICE_UID, BOB_UID, UserProcess, call_as, get_outcome
 
 MIB = 1 << 20
 
@@ -23,10 +25,10 @@ def measure_sizes(path):
 
 
 def main():
-    with Site() as site:
-        first_mount = site.mount("first", "-o", f"write_behind={0 if IS_CONTROL else '64MiB'}")
-        second_mount = site.mount("second")
-        site.run("quota", "set", ALICE_UID, "--bytes", "10MiB")
+    with SharedCluster() as cluster:
+        first_mount = cluster.mount("first", "-o", f"write_behind={0 if IS_CONTROL else '64MiB'}")
+        second_mount = cluster.mount("second")
+        cluster.run("quota", "set", ALICE_UID, "--bytes", "10MiB")
         writer_pipe = os.pipe()
 
         def write_past_quota():
@@ -36,18 +38,18 @@ def main():
             os.write(writer_pipe[1], b".")
             signal.pause()
 
-        wait_for_writer = start_as(ALICE_UID, write_past_quota)
+        writer_process = UserProcess(ALICE_UID, write_past_quota)
         os.read(writer_pipe[0], 1)
         time.sleep(5)
         outcome = call_as(BOB_UID, measure_sizes, first_mount / "output")
         expected = call_as(BOB_UID, measure_sizes, second_mount / "output")
-        os.kill(wait_for_writer.pid, signal.SIGKILL)
-        wait_for_writer()
+        os.kill(writer_process.pid, signal.SIGKILL)
+        writer_process.wait_for_outcome()
         print(
             f"expected 5 s later, as on another mount: {expected}\ngot on the writer's mount:              "
             f" {outcome}"
         )
-        return report_result(outcome != expected)
+        return report_verdict(outcome != expected)
 
 
 sys.exit(main())

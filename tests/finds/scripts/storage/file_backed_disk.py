@@ -2,7 +2,8 @@
 import subprocess
 from contextlib import contextmanager
 
-from storage_cluster import MIB, FaultDisk
+from harness.fault_disk import FaultDisk
+from harness.script import MIB
 
 
 @contextmanager
@@ -27,7 +28,7 @@ def mount_file_system(cluster, server):
             yield device
         finally:
             device.clear_faults()
-            cluster.kill_daemons(("storage", server))
+            cluster.kill(f"storage-{server}")
             subprocess.run(f"for _ in 1 2 3 4 5; do umount {mount_point} && break; sleep 1; done", shell=True)
     finally:
         device.close()

@@ -1,21 +1,22 @@
 """Damages index pages beyond their parity."""
+import signal
 import struct
 import time
 
-from storage_cluster import find_all_offsets, overwrite_range
+from harness.disks import find_all_offsets, overwrite_range
 
 
 def list_holders(cluster, data):
     """Return the servers whose disks contain the start of `data`."""
-    servers = range(len(cluster.storage_daemons))
+    servers = range(cluster.server_count)
     return [server for server in servers if find_all_offsets(cluster.get_disk_path(server), bytes(data[:64]))]
 
 
 def restart_in_turn(cluster, servers):
     for server in servers:
-        cluster.restart_server(server)
+        cluster.restart(f"storage-{server}", signal.SIGKILL)
         time.sleep(1)
-        cluster.require_healthy()
+        cluster.wait_until_settled()
 
 
 def damage_index_pages(cluster, server, file_size):

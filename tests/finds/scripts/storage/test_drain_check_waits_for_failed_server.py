@@ -8,13 +8,14 @@ import sys
 import time
 
 from index_damage import list_holders, restart_in_turn
-from storage_cluster import IS_CONTROL, MIB, Cluster, log_event, make_data
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, MIB, log_event, make_data
 
 TIMEOUT_S = 120
 
-with Cluster(4) as cluster:
+with LocalCluster(server_count=4, disk_size="256MiB", has_child_daemons=True) as cluster:
     cluster.start_all()
-    client = cluster.connect()
+    client = cluster.connect_client(timeout_s=20)
     for index in range(20):
         with client.open(f"/file{index}", "w") as file:
             file.write_at(0, make_data(index, 4 * MIB))
@@ -27,11 +28,11 @@ with Cluster(4) as cluster:
     partner = next(server for server in holders if server != servers[0])
     restart_in_turn(cluster, [partner])  # It ends as the secondary of its groups.
     log_event(f"groups: {cluster.get_status()['groups']}")
-    cluster.signal_daemons(signal.SIGSTOP, ("storage", servers[0]))
+    cluster.send_signal(signal.SIGSTOP, f"storage-{servers[0]}")
     time.sleep(5 if IS_CONTROL else 0)
     start_time = time.monotonic()
-    exit_code, output = cluster.run_command("disk", "drain", "--server", partner, timeout_s=TIMEOUT_S)
+    exit_code, output = cluster.try_run("disk", "drain", "--server", partner, timeout_s=TIMEOUT_S)
     log_event(f"expected: server {partner} is drained within {TIMEOUT_S} s")
     log_event(f"got, after {time.monotonic() - start_time:.0f} s: {exit_code}, {output}")
-    log_event(f"groups: {cluster.get_status()['groups']}\n{cluster.run_command('df')[1]}")
+    log_event(f"groups: {cluster.get_status()['groups']}\n{cluster.try_run('df')[1]}")
 sys.exit(1 if exit_code == 124 else 0)

@@ -6,21 +6,26 @@ drains one disk at a time.
 """
 import sys
 
-from storage_cluster import IS_CONTROL, MIB, Cluster, log_event, make_data
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, MIB, log_event, make_data
 
 DRAIN_TIMEOUT_S = 60
 
-with Cluster(3, "64MiB", ["--disks-per-server", "60", "--shards", "2"]) as cluster:
+with LocalCluster(
+    server_count=3,
+    disk_size="64MiB",
+    options=["--disks-per-server", "60", "--shards", "2"],
+    has_child_daemons=True,
+) as cluster:
     cluster.start_all()
     data = make_data(1, 64 * MIB)
     for index in range(3):
-        with cluster.connect(timeout_s=60).open(f"/file{index}", "w") as file:
+        with cluster.connect_client(timeout_s=60).open(f"/file{index}", "w") as file:
             file.write_at(0, data)
     disk_ids = [disk["id"] for disk in cluster.get_status()["disks"] if disk["server"] == 0]
     selections = [[disk_id] for disk_id in disk_ids] if IS_CONTROL else [["--server", 0]]
     results = [
-        cluster.run_command("disk", "drain", *selection, timeout_s=DRAIN_TIMEOUT_S)
-        for selection in selections
+        cluster.try_run("disk", "drain", *selection, timeout_s=DRAIN_TIMEOUT_S) for selection in selections
     ]
     status = cluster.get_status()
     draining_disks = [disk for disk in status["disks"] if disk["mode"] == "draining"]

@@ -7,13 +7,16 @@ import sys
 import time
 
 from index_damage import damage_index_pages, restart_in_turn
-from storage_cluster import IS_CONTROL, KIB, Cluster, check_file, log_event, make_data, wait_until
+from harness.files import check_file
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, KIB, log_event, make_data
+from harness.waiting import poll_until
 
 FILE_SIZE, FILE_COUNT = 20 * KIB + 123, 12
 
-with Cluster(2, "64MiB") as cluster:
+with LocalCluster(server_count=2, disk_size="64MiB", has_child_daemons=True) as cluster:
     cluster.start_all()
-    client = cluster.connect()
+    client = cluster.connect_client(timeout_s=20)
     contents = {f"/cold{index}": make_data(index, FILE_SIZE) for index in range(FILE_COUNT)}
     with client.open("/hot", "w") as hot_file:
         for index, (path, data) in enumerate(contents.items()):
@@ -23,24 +26,24 @@ with Cluster(2, "64MiB") as cluster:
     restart_in_turn(cluster, [0, 1, 0, 1])  # The pages are now on disk and in no cache.
     log_event(f"damaged {len(damage_index_pages(cluster, 0, FILE_SIZE))} pages and parities on server 0")
     if IS_CONTROL:
-        cluster.run_command("fsck")
+        cluster.try_run("fsck")
     with client.open("/hot", "r+") as hot_file:
         generator = random.Random(1)
         for _ in range(1500):  # Overwrites of another file start the cleaner.
             hot_file.write_at(generator.randrange(280) * 128 * KIB, bytes([2]) * 128 * KIB)
 
     def count_lost_pages():
-        return cluster.read_log("storage", 0).count("lost the index page")
+        return cluster.read_log("storage-0").count("lost the index page")
 
-    assert wait_until(count_lost_pages, 30), "server 0 has not loaded a damaged page"
+    assert poll_until(count_lost_pages, 30), "server 0 has not loaded a damaged page"
     time.sleep(30)
     status = cluster.get_status()
     log_event(
         f"30 s after server 0 logged {count_lost_pages()} lost pages: {status['health']}, "
         f"problems {status['problems']}, warnings {status['warnings']}"
     )
-    log_event(f"fsck --quick: {cluster.run_command('fsck', '--quick')[1].splitlines()[-2:]}")
-    cluster.kill_daemons(("storage", 1))
+    log_event(f"fsck --quick: {cluster.try_run('fsck', '--quick')[1].splitlines()[-2:]}")
+    cluster.kill("storage-1")
     time.sleep(3)
     failures = [result for path, data in contents.items() if (result := check_file(client, path, data))]
     log_event(

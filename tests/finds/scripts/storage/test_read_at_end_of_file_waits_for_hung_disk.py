@@ -6,7 +6,9 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from storage_cluster import IS_CONTROL, MIB, Cluster, log_event, make_data
+from harness.fault_disk import add_fault_disk
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, MIB, log_event, make_data
 
 FILE_COUNT, FILE_SIZE, MAX_LATENCY_S = 12, 100_000, 10
 
@@ -18,10 +20,10 @@ def measure_read(path):
     return round(time.monotonic() - start_time, 1)
 
 
-with Cluster(3) as cluster:
-    disks = [cluster.add_fault_disk(server) for server in range(3)]
+with LocalCluster(server_count=3, disk_size="256MiB", has_child_daemons=True) as cluster:
+    disks = [add_fault_disk(cluster, server) for server in range(3)]
     cluster.start_all()
-    client = cluster.connect(timeout_s=60)
+    client = cluster.connect_client(timeout_s=60)
     contents = {f"/file{index}": make_data(index, FILE_SIZE) for index in range(FILE_COUNT)}
     for new_path, data in contents.items():
         with client.open(new_path, "w") as new_file:

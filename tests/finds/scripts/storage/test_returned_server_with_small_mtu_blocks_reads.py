@@ -11,7 +11,9 @@ import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
-from storage_cluster import IS_CONTROL, KIB, Cluster, check_file, log_event, make_data
+from harness.files import check_file
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, KIB, log_event, make_data
 
 FILE_COUNT, READ_TIMEOUT_S, GROUP_ID = 12, 60, 54321
 
@@ -26,12 +28,14 @@ def write_files(client, contents, mode):
             file.write_at(0, data)
 
 
-with Cluster(3) as cluster, ThreadPoolExecutor(FILE_COUNT) as pool:
+with LocalCluster(server_count=3, disk_size="256MiB", has_child_daemons=True) as cluster, ThreadPoolExecutor(
+    FILE_COUNT
+) as pool:
     cluster.start_all()
-    client = cluster.connect(timeout_s=READ_TIMEOUT_S)
+    client = cluster.connect_client(timeout_s=READ_TIMEOUT_S)
     write_files(client, {f"/file{index}": make_data(0, 64 * KIB) for index in range(FILE_COUNT)}, "w")
     time.sleep(1)
-    cluster.kill_daemons(("storage", 1))
+    cluster.kill("storage-1")
     contents = {f"/file{index}": make_data(index + 1, 64 * KIB) for index in range(FILE_COUNT)}
     write_files(client, contents, "r+")
     time.sleep(3)
@@ -51,7 +55,7 @@ with Cluster(3) as cluster, ThreadPoolExecutor(FILE_COUNT) as pool:
         }}"""
         subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
     os.setregid(GROUP_ID, GROUP_ID)
-    cluster.start_daemons(("storage", 1))
+    cluster.start_daemons("storage-1")
     os.setregid(0, 0)
     time.sleep(3)
     start_time = time.monotonic()

@@ -8,7 +8,8 @@ import sys
 import threading
 import time
 
-from storage_cluster import IS_CONTROL, MIB, Cluster, log_event, make_data
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, MIB, log_event, make_data
 
 DOWNTIME_S = 8
 data = make_data(1, MIB)
@@ -16,7 +17,7 @@ data = make_data(1, MIB)
 
 def fill_server(cluster, client):
     client.make_directory("/pinned")
-    cluster.run_command("layout", "set", "/pinned", "--servers", "0,2")
+    cluster.try_run("layout", "set", "/pinned", "--servers", "0,2")
     with client.open("/pinned/file", "w") as file:
         try:
             for index in range(1000):
@@ -39,17 +40,17 @@ def create_file(index):
         file.write_at(0, data[:4096])
 
 
-with Cluster(3, "1GiB") as cluster:
+with LocalCluster(server_count=3, disk_size="1GiB", has_child_daemons=True) as cluster:
     cluster.edit_config('"storage-2/disk-0", size = 1073741824', '"storage-2/disk-0", size = 67108864')
     for server in range(3):
         cluster.get_disk_path(server).unlink()
     cluster.start_all()
-    client = cluster.connect(timeout_s=60)
+    client = cluster.connect_client(timeout_s=60)
     fill_server(cluster, client)
     time.sleep(1)
     existing_file = client.open("/existing", "w")
     existing_file.write_at(0, data * 16)
-    log_event("\n" + cluster.run_command("df")[1])
+    log_event("\n" + cluster.try_run("df")[1])
 
     writes = {
         "create": create_file,
@@ -64,9 +65,9 @@ with Cluster(3, "1GiB") as cluster:
         writer.start()
     time.sleep(1)
     if not IS_CONTROL:
-        cluster.kill_daemons(("storage", 1))
+        cluster.kill("storage-1")
     time.sleep(DOWNTIME_S)
-    cluster.start_daemons(("storage", 1))
+    cluster.start_daemons("storage-1")
     time.sleep(3)
     stop_event.set()
     for writer in writers:

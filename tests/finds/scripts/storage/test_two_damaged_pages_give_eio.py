@@ -7,7 +7,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from index_damage import damage_index_pages, restart_in_turn
-from storage_cluster import IS_CONTROL, KIB, Cluster, check_file, log_event, make_data
+from harness.files import check_file
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, KIB, log_event, make_data
 
 contents = {"/first": make_data(1, 64 * KIB), "/second": make_data(2, 128 * KIB)}
 
@@ -21,9 +23,11 @@ def read_repeatedly(client, path, duration_s):
     return problems
 
 
-with Cluster(2) as cluster, ThreadPoolExecutor(2) as pool:
+with LocalCluster(server_count=2, disk_size="256MiB", has_child_daemons=True) as cluster, ThreadPoolExecutor(
+    2
+) as pool:
     cluster.start_all()
-    client = cluster.connect(timeout_s=10)
+    client = cluster.connect_client(timeout_s=10)
     for path, data in contents.items():
         with client.open(path, "w") as file:
             file.write_at(0, data)
@@ -31,7 +35,7 @@ with Cluster(2) as cluster, ThreadPoolExecutor(2) as pool:
     for server, data in enumerate(contents.values()):
         damage_index_pages(cluster, 0 if IS_CONTROL else server, len(data))
     readers = [pool.submit(read_repeatedly, client, path, 8) for path in contents]
-    cluster.run_command("fsck")
+    cluster.try_run("fsck")
     problems = sorted(problem for reader in readers for problem in reader.result())
     log_event("expected: every read succeeds or is delayed")
     log_event(f"got: {len(problems)} failed reads")

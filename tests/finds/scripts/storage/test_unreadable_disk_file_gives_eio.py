@@ -11,7 +11,9 @@ from contextlib import nullcontext
 
 from file_backed_disk import mount_file_system
 from index_damage import restart_in_turn
-from storage_cluster import IS_CONTROL, KIB, Cluster, log_event, make_data
+from harness.fault_disk import add_fault_disk
+from harness.local_cluster import LocalCluster
+from harness.script import IS_CONTROL, KIB, log_event, make_data
 
 DURATION_S, WRITER_COUNT = 35, 3
 
@@ -33,10 +35,10 @@ def read_header(file, deadline):
     return read_count, errors
 
 
-with Cluster(3) as cluster:
-    with nullcontext(cluster.add_fault_disk(0)) if IS_CONTROL else mount_file_system(cluster, 0) as device:
+with LocalCluster(server_count=3, disk_size="256MiB", has_child_daemons=True) as cluster:
+    with nullcontext(add_fault_disk(cluster, 0)) if IS_CONTROL else mount_file_system(cluster, 0) as device:
         cluster.start_all()
-        writer, reader = cluster.connect(timeout_s=60), cluster.connect(timeout_s=60)
+        writer, reader = cluster.connect_client(timeout_s=60), cluster.connect_client(timeout_s=60)
         files = {f"/log{index}": writer.open(f"/log{index}", "w") for index in range(3)}
         for file in files.values():
             file.write_at(0, make_data(0, 4 * KIB))
