@@ -22,7 +22,9 @@ bool IsValidUsage(const UsageList& usage) {
          std::ranges::adjacent_find(usage, std::greater_equal<>(), &JobUsage::job) == usage.end() &&
          std::ranges::all_of(usage, [&](const JobUsage& entry) {
            return is_valid_rate(entry.cost_per_s) && is_valid_rate(entry.bytes_per_s) &&
-                  is_valid_rate(entry.entitled_cost_per_s) && is_valid_rate(entry.wait_cost_per_s);
+                  is_valid_rate(entry.entitled_cost_per_s) && is_valid_rate(entry.wait_cost_per_s) &&
+                  is_valid_rate(entry.occupied_disk_count) && is_valid_rate(entry.protected_disk_count) &&
+                  is_valid_rate(entry.protected_cost_per_s);
          });
 }
 

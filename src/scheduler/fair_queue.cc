@@ -121,7 +121,8 @@ QueueHead FairQueue::BuildHead(const Flow& flow, const Backlog& backlog) const {
 
       .can_preempt = options_.is_burst_enabled && is_seek_paid && (backlog.is_short || is_seek_bound),
       .is_aging = options_.is_aging_enabled,
-      .is_exempt_from_limit = flow.exempt_bytes > 0};
+      .is_exempt_from_limit = flow.exempt_bytes > 0,
+      .is_suspended = flow.is_suspended};
   if (options_.is_coordination_enabled && backlog.fragment_count >= kMinStripedFragmentCount)
     head.ordering_key = backlog.ordering_key;
   return head;
@@ -164,6 +165,7 @@ Pick FairQueue::PickNext() {
     const JobTags* oldest = tags_.FindOldestJob();
     return oldest ? Pick{.job = oldest->job(), .reason = TurnReason::kDeadline} : Pick{};
   }
+  if (now >= suspension_update_time_) UpdateSuspensions(now);
   preempting_flow_ = static_cast<Flow*>(tags_.FindPreemptingJob());
   if (preempting_flow_ != nullptr)
     return {.job = preempting_flow_->job(),
@@ -173,14 +175,16 @@ Pick FairQueue::PickNext() {
 
   const Flow* current = turn_.flow;
   if (current == nullptr || !current->head() || turn_.remaining_time <= 0s ||
+      (current->is_suspended && turn_.reason != TurnReason::kDeadline) ||
       (TagQueue::IsAtLimit(*current, now) && !current->head()->is_exempt_from_limit)) {
     turn_ = {};
     const TagChoice choice = tags_.ChooseJob(now);
-    if (choice.job == nullptr) return {.retry_time = tags_.GetRetryTime()};
+    if (choice.job == nullptr) return {.retry_time = std::min(tags_.GetRetryTime(), suspension_update_time_)};
     // The next request of a blocking job that uses most of the disk is about to arrive, and keeps its
     // position.
     const bool is_tag_order = choice.reason == TurnReason::kTag || choice.reason == TurnReason::kOrderingKey;
     if (is_tag_order && now < anticipation_end_time_ && !anticipated_flow_->head() &&
+        !anticipated_flow_->is_suspended &&
         tags_.WouldPrecede(*anticipated_flow_, ComputePenaltySeconds(*anticipated_flow_, 0), *choice.job,
                            now)) {
       return {.retry_time = anticipation_end_time_};
@@ -230,6 +234,7 @@ uint64_t FairQueue::Charge(JobId job, const Slice& slice) {
     flow.round.displaced_seconds += ConvertToSeconds(costs_.GetDetourTime());
   }
   if (seconds <= 2 * transfer_seconds) streamed_seconds_ += seconds;
+  flow.coscheduling.RecordLatency(slice.latency);
   if (slice.bytes == 0) return 0;
 
   double request_cost = bytes;
@@ -242,6 +247,7 @@ uint64_t FairQueue::Charge(JobId job, const Slice& slice) {
   const double fraction = slice.is_write ? kCopyFraction : 1;
   const double cost = request_cost * fraction;
   flow.round.cost += cost;
+  flow.coscheduling.RecordService(cost, executor_.GetWallTime());
   flow.round_wait_cost += cost * flow.GetWaitSeconds(now);
   flow.round.bytes += bytes * fraction;
   flow.exempt_bytes -= bytes * fraction;

@@ -40,6 +40,7 @@ struct Slice {
   uint64_t bytes = 0;  // Application bytes. Read-ahead has none, and is charged when it is requested.
   Duration device_time{};
   bool has_stalled_writes = false;  // A write to this disk is overdue, and waits for the store to free space.
+  Duration latency{};  // The sum over the job's requests that have completed here since its previous slice.
 };
 
 struct Pick {
@@ -129,6 +130,9 @@ class FairQueue {
   void UpdateEntitlement(Flow& flow, TimePoint now);
   void UpdateAllocation(TimePoint now);
   void RemoveIdleFlows(TimePoint now);
+  void PlanSuspensions(TimePoint now);
+  // Suspends and resumes jobs as the plan requires at `now`.
+  void UpdateSuspensions(TimePoint now);
 
   Executor& executor_;
   const SchedulerOptions options_;
@@ -150,6 +154,7 @@ class FairQueue {
   const Flow* anticipated_flow_ = nullptr;
   TimePoint anticipation_end_time_;
   TurnCounters counters_;
+  TimePoint suspension_update_time_ = TimePoint::max();  // When UpdateSuspensions is next due.
 
   TimePoint round_start_time_;
   TimePoint removal_time_ = round_start_time_;

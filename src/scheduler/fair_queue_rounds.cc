@@ -55,6 +55,8 @@ Flow& FairQueue::ListFlow(JobId job, TimePoint now) {
     RecordRequestSize(flow, /*is_write=*/true,
                       costs_.streaming_bytes_per_s * ConvertToSeconds(costs_.slice_time));
   flow.average = {};
+  flow.coscheduling = {};
+  flow.is_suspended = false;
   flow.disk_phase = ConvertToFraction(executor_.GenerateRandom());
   flow.estimator.Restart(typical_multiplier_);
   UpdateEntitlement(flow, now);
@@ -97,7 +99,8 @@ void FairQueue::UpdateEntitlement(Flow& flow, TimePoint now) {
   // Spare time on a disk that the job has hardly used does not mean that its other disks have as much.
   const double spread = std::max(1.0, flow.estimator.GetMultiplier() / flow.estimator.disk_count());
   const double time_weight = claim.weight * spread;
-  const double fraction = allocation_.ComputeEntitlement(claim, time_weight);
+  const double fraction =
+      flow.coscheduling.LimitEntitlement(allocation_.ComputeEntitlement(claim, time_weight));
   flow.entitled_fraction = fraction / (1 + fraction * arrived_time_weight_ / time_weight);
   const double cost_per_s = share.weight * flow.entitled_fraction / time_weight;
   tags_.SetEntitlement(flow,
@@ -151,6 +154,8 @@ UsageList FairQueue::CloseRound() {
          .wait_cost_per_s = static_cast<float>(std::exchange(flow->round_wait_cost, 0) / seconds),
          .disk_count = 1,
          .backlogged_disk_count = flow->average.backlog_seconds > kMinBackloggedFraction ? 1U : 0U});
+    flow->coscheduling.CloseRound(closed_round_time_, round.backlog_seconds, executor_.GetWallTime(),
+                                  usage.back());
   }
   RemoveIdleFlows(now);
   UpdateAllocation(now);
@@ -224,13 +229,49 @@ void FairQueue::SetClusterUsage(const UsageList& usage, uint32_t cluster_disk_co
     flow.cluster_cost = flow.cluster_cost * decay + entry.cost_per_s;
     flow.cluster_bytes = flow.cluster_bytes * decay + entry.bytes_per_s;
     flow.cluster_wait_cost = flow.cluster_wait_cost * decay + entry.wait_cost_per_s;
+    flow.coscheduling.ApplyCounters(entry, closed_round_time_, now);
     tags_.ForgiveDebt(flow, flow.GetMeanWaitSeconds(), now);
     std::optional<double> confirmed_bytes;
     if (cost > 0) confirmed_bytes = confirmed_cost * entry.bytes_per_s / entry.cost_per_s;
     tags_.UpdateService(flow, confirmed_cost, flow.estimator.GetEstimatedCost(), now, confirmed_bytes);
   }
-  // A changed limit may have made a job eligible.
+  PlanSuspensions(now);
+  // A changed limit or plan may have made a job eligible.
   if (wake_ && turn_.flow == nullptr && tags_.FindOldestJob() != nullptr) wake_();
+}
+
+void FairQueue::PlanSuspensions(TimePoint now) {
+  std::vector<Competitor> competitors;
+  for (Flow* flow : active_flows_) {
+    flow->coscheduling.ClearPlan();
+    if (IsLocal(*flow) || !IsActiveHere(*flow, now)) continue;
+    const FlowAverage& average = flow->average;
+    competitors.push_back({.job = &flow->coscheduling,
+                           .share = flow->share(),
+                           .wait_seconds = flow->GetMeanWaitSeconds(),
+                           .copy_count = average.seconds > 0 ? 2 - average.read_seconds / average.seconds : 1,
+                           .disk_fraction = average.seconds});
+  }
+  Coscheduler::Plan(std::move(competitors), now);
+  UpdateSuspensions(now);
+}
+
+void FairQueue::UpdateSuspensions(TimePoint now) {
+  const WallTime wall_time = executor_.GetWallTime();
+  // A plan lasts only as long as the counters from which it follows.
+  const bool has_plan = HasCounters(now);
+  suspension_update_time_ = TimePoint::max();
+  for (Flow* flow : active_flows_) {
+    if (has_plan && flow->coscheduling.HasSuspension()) {
+      suspension_update_time_ = std::min({suspension_update_time_, usage_expiry_time_,
+                                          now + flow->coscheduling.GetTimeToTransition(wall_time)});
+    }
+    const bool is_suspended = has_plan && flow->coscheduling.IsSuspended(wall_time);
+    if (std::exchange(flow->is_suspended, is_suspended) == is_suspended || !flow->head()) continue;
+    QueueHead head = *flow->head();
+    head.is_suspended = is_suspended;
+    tags_.SetHead(*flow, head, now);
+  }
 }
 
 DiskLoad FairQueue::GetLoad() const {

@@ -1,6 +1,7 @@
 // The state of one job on one disk.
 #pragma once
 
+#include "scheduler/coscheduler.h"
 #include "scheduler/service_estimator.h"
 #include "scheduler/tag_queue.h"
 #include "scheduler/tuning.h"
@@ -34,6 +35,8 @@ struct Flow : JobTags {
   using JobTags::JobTags;
 
   ServiceEstimator estimator;
+  CoscheduledJob coscheduling;
+  bool is_suspended = false;
   bool is_listed = false;                            // Among the flows that each round updates.
   TimePoint active_time = TimePoint::min();          // The latest activity on this disk.
   TimePoint cluster_active_time = TimePoint::min();  // The same on any disk.

@@ -18,6 +18,9 @@ UsageList MergeUsage(const UsageList& left, const UsageList& right) {
     sum.wait_cost_per_s += other->wait_cost_per_s;
     sum.disk_count += other->disk_count;
     sum.backlogged_disk_count += other->backlogged_disk_count;
+    sum.occupied_disk_count += other->occupied_disk_count;
+    sum.protected_disk_count += other->protected_disk_count;
+    sum.protected_cost_per_s += other->protected_cost_per_s;
     ++other;
   }
   merged.insert(merged.end(), other, right.end());

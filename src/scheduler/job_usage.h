@@ -19,6 +19,10 @@ struct JobUsage {
   float wait_cost_per_s = 0;  // `cost_per_s` weighted by the wait, in seconds, of the job's oldest request.
   uint32_t disk_count = 0;    // The disks at which the job is active.
   uint32_t backlogged_disk_count = 0;  // Those at which it waits most of the time.
+  // For the Coscheduler. The first two are means over the round's time.
+  float occupied_disk_count = 0;   // The disks at which the job has an incomplete request.
+  float protected_disk_count = 0;  // Those at which its competitors are suspended.
+  float protected_cost_per_s = 0;  // The part of `cost_per_s` that it received then.
 };
 
 // In increasing order of job id.

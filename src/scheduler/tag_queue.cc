@@ -102,7 +102,7 @@ void TagQueue::UnindexJob(JobTags& job) {
 }
 
 void TagQueue::IndexJob(JobTags& job, TimePoint now) {
-  if (!job.head_) return;
+  if (!job.head_ || job.head_->is_suspended) return;
   const double estimated_bytes = job.estimated_cost_ * job.bytes_per_cost_;
   if (IsAtLimit(job, now) && !job.head_->is_exempt_from_limit) {
     job.indexed_limit_time_ = job.GetLimitTime();
@@ -268,8 +268,9 @@ JobTags* TagQueue::FindPreemptingJob() const {
 }
 
 TimePoint TagQueue::GetRetryTime() const {
-  if (by_limit_.empty()) return TimePoint::max();
-  return std::min(by_limit_.begin()->first.first, by_arrival_.begin()->first.first + kDeadlineWait);
+  if (by_arrival_.empty()) return TimePoint::max();
+  const TimePoint deadline = by_arrival_.begin()->first.first + kDeadlineWait;
+  return by_limit_.empty() ? deadline : std::min(by_limit_.begin()->first.first, deadline);
 }
 
 bool TagQueue::IsDue(const JobTags& job, TimePoint now) const {

@@ -22,6 +22,7 @@ struct QueueHead {
   bool can_preempt = false;
   bool is_aging = true;
   bool is_exempt_from_limit = false;
+  bool is_suspended = false;  // Only the deadline can choose the job. See Coscheduler.
 };
 
 // One job's state in a TagQueue. A tag is cluster-wide cost divided by weight.
@@ -150,7 +151,7 @@ class TagQueue {
   // Records service on this disk.
   void AdvanceFloor(JobTags& job, double local_cost, TimePoint now);
 
-  // Returns the job to serve, or none if every job with a head is at its limit.
+  // Returns the job to serve, or none if every job with a head is at its limit or suspended.
   TagChoice ChooseJob(TimePoint now);
   // Advances the virtual time to the lowest tag. Call when the job of ChooseJob starts its turn.
   void StartTurn(TimePoint now);

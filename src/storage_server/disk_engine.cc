@@ -260,7 +260,8 @@ void DiskEngine::ChargeJob(JobState& job, bool is_write, const Service& service)
   const bool has_stalled_writes =
       IsBackgroundJob(job.id) && std::ranges::any_of(writer_.blocked_jobs(), is_stalled);
   const uint64_t cost =
-      fair_queue_.Charge(job.id, {is_write, service.bytes, service.device_time, has_stalled_writes});
+      fair_queue_.Charge(job.id, {is_write, service.bytes, service.device_time, has_stalled_writes,
+                                  std::exchange(job.unreported_latency, {})});
   if (!is_write && cost != 0) {
     job.last_read_cost = cost;
     job.unreported_read_cost = std::min(job.unreported_read_cost + cost, options_.cache_bytes);

@@ -251,7 +251,7 @@ void DiskReader::CompleteRequest(PendingRead& request) {
   if (data) {
     ++job.counters.read_count;
     job.counters.read_bytes += data->size();
-    job.AddQueueTime(receipt.queue_time);
+    job.RecordCompletion(receipt);
   } else if (!request.plan.may_be_stale || std::ranges::any_of(request.chunks, [](const auto& chunk) {
                return chunk->state == Chunk::State::kFailed;
              })) {

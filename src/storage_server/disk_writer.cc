@@ -91,8 +91,8 @@ void DiskWriter::AppendRecord(JobState& job, QueuedWrite& write) {
                   if (result) {
                     ++(is_replica ? job.counters.replica_write_count : job.counters.write_count);
                     (is_replica ? job.counters.replica_write_bytes : job.counters.write_bytes) += length;
-                    job.AddQueueTime(receipt.queue_time);
                     receipt.disk_time = executor_.GetTime() - dispatch_time;
+                    job.RecordCompletion(receipt);
                     done(receipt);
                   } else {
                     done(ForwardError(result));

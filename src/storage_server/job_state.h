@@ -42,13 +42,15 @@ struct JobState {
   bool is_recent = false;
   uint64_t unreported_read_cost = 0;  // Charged for reads, and not yet in a receipt.
   uint64_t last_read_cost = 0;
+  Duration unreported_latency{};  // For Slice::latency.
 
   bool IsSorted(const DiskEngineOptions& options) const {
     return options.is_sorting_enabled && turn_reason != TurnReason::kDeadline;
   }
-  void AddQueueTime(Duration queue_time) {
-    counters.queue_time += queue_time;
-    counters.max_queue_time = std::max(counters.max_queue_time, queue_time);
+  void RecordCompletion(const ServiceReceipt& receipt) {
+    counters.queue_time += receipt.queue_time;
+    counters.max_queue_time = std::max(counters.max_queue_time, receipt.queue_time);
+    unreported_latency += receipt.queue_time + receipt.disk_time;
   }
 };
 

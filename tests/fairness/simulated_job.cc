@@ -173,11 +173,22 @@ void SimulatedJob::IssueRequest(Rank rank, TimePoint start_time) {
     binned_bytes_.resize(bin + 1);
     binned_bytes_[bin] += spec_.request_size;
     latencies_.push_back(executor_.GetTime() - start_time);
-    if (spec_.requests_per_s == 0) StartRequest(rank);
+    if (spec_.requests_per_s == 0) ContinueRank(rank);
   };
   FileHandle& handle = *rank.process->handles.at(rank.file_index);
   spec_.IsWriter() ? handle.Write(offset, GetZeros(size), {}, done)
                    : handle.Read(offset, GetZeros(size), {}, done);
+}
+
+void SimulatedJob::ContinueRank(Rank rank) {
+  if (pacing_.think_time > 0s) {
+    executor_.ScheduleAfter(random_() % 2000 * pacing_.think_time / 1000,
+                            [this, rank] { StartRequest(rank); });
+  } else if (!pacing_.has_barrier) {
+    StartRequest(rank);
+  } else if (barrier_ranks_.push_back(rank); barrier_ranks_.size() == spec_.process_count) {
+    for (const Rank& waiter : std::exchange(barrier_ranks_, {})) StartRequest(waiter);
+  }
 }
 
 double SimulatedJob::GetRate(Duration begin, Duration end) const {

@@ -8,6 +8,12 @@
 
 namespace fairfs {
 
+// What a rank of a closed loop does between two requests.
+struct RankPacing {
+  bool has_barrier = false;  // It waits for the other ranks.
+  Duration think_time{};     // The mean of a random pause. It replaces the barrier.
+};
+
 class SimulatedJob {
  public:
   static constexpr Duration kBinTime = 100ms;
@@ -20,6 +26,7 @@ class SimulatedJob {
   bool IsIdle() const { return preparing_count_ == 0; }
   // Starts the processes, with new clients. Times count from `origin`.
   void Start(TimePoint origin);
+  void SetPacing(RankPacing pacing) { pacing_ = pacing; }
   void Stop() { ++run_index_; }
   // Makes a striped writer continue in a new file.
   void RotateFile() { ++output_index_; }
@@ -55,6 +62,8 @@ class SimulatedJob {
   void ScheduleArrival(uint64_t run_index);
   void StartRequest(Rank rank);
   void IssueRequest(Rank rank, TimePoint start_time);
+  // Starts the next request of `rank`, after its think time or the barrier.
+  void ContinueRank(Rank rank);
 
   Executor& executor_;
   ModelCluster& cluster_;
@@ -65,6 +74,8 @@ class SimulatedJob {
   std::vector<InputFile> inputs_;
   std::vector<std::unique_ptr<Transport>> transports_;
   std::deque<Process> processes_;
+  RankPacing pacing_;
+  std::vector<Rank> barrier_ranks_;
   uint64_t preparing_count_ = 0;  // Of input files.
   uint64_t run_index_ = 0;        // Increases when the job stops, which ends its ranks.
   uint64_t output_index_ = 0;

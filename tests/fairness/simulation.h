@@ -18,6 +18,7 @@ class Simulation {
   // A job that is started again has new clients.
   void StopJob(size_t job_index) { jobs_[job_index].Stop(); }
   void StartJob(size_t job_index) { jobs_[job_index].Start(start_time_); }
+  void SetPacing(size_t job_index, RankPacing pacing) { jobs_[job_index].SetPacing(pacing); }
   // Makes each striped writer continue in a new file, as when checkpoints rotate.
   void RotateFiles();
   void UpdateSettings(const JobSettings& settings);
