@@ -82,7 +82,7 @@ TEST_P(ReleasedDiskTest, OpeningRaisesTheVersionSoOlderProgramsRefuseIt) {
         harness_.image->Read(copy * store::kBlockSize, store::kBlockSize).view().starts_with(expected));
 }
 
-INSTANTIATE_TEST_SUITE_P(Versions, ReleasedDiskTest, testing::Values(1, 2));
+INSTANTIATE_TEST_SUITE_P(Versions, ReleasedDiskTest, testing::Values(1, 2, 3));
 INSTANTIATE_TEST_SUITE_P(Versions, ReleasedDiskWithoutParityTest, testing::Values(1));
 
 }  // namespace

@@ -44,12 +44,23 @@ inline std::string DescribeStore(StoreHarness& harness, ExtentBounds bounds = Ex
   const Store& store = *harness.store;
   std::string text = fmt::format("uuid {:x}, record sequence {}, lost records {}\n", store.GetUuid(),
                                  store.GetRecordSequence(), store.HasLostRecords());
+  if (store.GetFileSystem().id != 0) {
+    text += fmt::format("file system {}, log {} at {}\n", store.GetFileSystem().id, store.GetWitnessedLog().log_id,
+                        store.GetWitnessedLog().index);
+  }
   for (uint64_t file = 0; file < kImageFileCount; ++file) {
     if (store.IsFileDeleted(FileId{file})) text += fmt::format("file {} is deleted\n", file);
   }
   for (const GroupId group : store.ListGroups()) {
-    for (const ObjectSummary& summary : store.ListObjects({.group = group}, 1000))
+    if (const Epoch epoch = store.GetCompleteEpoch(group); epoch != Epoch{})
+      text += fmt::format("group {} is complete before epoch {}\n", group, epoch);
+    for (const Version& bound : store.GetCommittedBounds(group))
+      text += fmt::format("group {} has committed below {}.{}\n", group, bound.epoch, bound.sequence);
+    for (const ObjectSummary& summary : store.ListObjects({.group = group}, 1000)) {
       text += DescribeObject(harness, summary, bounds);
+      if (const Epoch epoch = store.GetEmptyJoinEpoch(summary.object); epoch != Epoch{})
+        text += fmt::format("  joined empty in epoch {}\n", epoch);
+    }
     for (const RequestEntry& entry : store.ListRequests(group)) {
       text += fmt::format("group {} request {}.{} above {}: version {}.{}\n", group, entry.id.client,
                           entry.id.sequence, entry.id.completed_below, entry.version.epoch,

@@ -50,6 +50,12 @@ class ImageWriter {
     Append(
         RequestsRecord{group, Epoch{1}, {{{ClientId{3}, sequence_, sequence_ - 1}, {Epoch{2}, sequence_}}}});
     Append(AcknowledgeLossRecord{});
+    Append(CompleteEpochRecord{group, Epoch{2}});
+    Append(JoinFileSystemRecord{.id = 77});
+    Append(WitnessLogRecord{5, sequence_});
+    Append(CommittedVersionsRecord{group, {{Epoch{2}, sequence_}}});
+    Append(EmptyJoinRecord{group, Epoch{2}});
+    Append(StaleObjectRecord{object});
   }
 
   void Append(Record record, const Buffer& payload = {}) {
