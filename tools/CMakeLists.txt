@@ -24,3 +24,6 @@ target_link_libraries(repair_model fairfs_client fairfs_fakes fairfs_storage_ser
 
 add_executable(shared_load shared_load_main.cc)
 target_link_libraries(shared_load fairfs_fuse fairfs_allocator)
+
+add_executable(restart_model restart_model_main.cc)
+target_link_libraries(restart_model fairfs_erasure)

@@ -45,8 +45,8 @@ inline std::string DescribeStore(StoreHarness& harness, ExtentBounds bounds = Ex
   std::string text = fmt::format("uuid {:x}, record sequence {}, lost records {}\n", store.GetUuid(),
                                  store.GetRecordSequence(), store.HasLostRecords());
   if (store.GetFileSystem().id != 0) {
-    text += fmt::format("file system {}, log {} at {}\n", store.GetFileSystem().id, store.GetWitnessedLog().log_id,
-                        store.GetWitnessedLog().index);
+    text += fmt::format("file system {}, log {} at {}\n", store.GetFileSystem().id,
+                        store.GetWitnessedLog().log_id, store.GetWitnessedLog().index);
   }
   for (uint64_t file = 0; file < kImageFileCount; ++file) {
     if (store.IsFileDeleted(FileId{file})) text += fmt::format("file {} is deleted\n", file);

@@ -1,0 +1,1 @@
+fairfs_add_component(erasure DEPENDS fairfs_protocol)

@@ -1,0 +1,79 @@
+#include "erasure/base_planner.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace fairfs {
+namespace {
+
+// A parity cell is as long as the longest data cell, so the cells shrink until the last stripe is nearly
+// full.
+uint32_t ChooseCellSize(uint64_t data_bytes, ErasureCode code, const BaseGeometry& geometry) {
+  const uint64_t member_bytes = std::max<uint64_t>(DivideRoundingUp(data_bytes, code.data_count), 1);
+  const uint64_t size = std::max<uint64_t>(
+      DivideRoundingUp(member_bytes, DivideRoundingUp(member_bytes, geometry.max_cell_size)),
+      geometry.min_cell_size);
+  // Few aligned requests then span two cells.
+  const uint64_t alignment = std::clamp<uint64_t>(std::bit_floor(size) / 16, kCellAlignment, kMaxStripeUnit);
+  return AlignUp(size, alignment);
+}
+
+// Takes up to `max_count` usable sets from `first_set` on.
+CodeSetSelection SelectSets(const CodeSetTable& table, uint32_t first_set, uint64_t max_count,
+                            absl::FunctionRef<bool(DiskId)> is_disk_usable) {
+  const auto ring_size = static_cast<uint32_t>(table.sets.size());
+  CodeSetSelection sets{table.id, table.version, ring_size, first_set};
+  size_t skipped_count = 0;  // Before the last selected set.
+  for (uint32_t step = 0; step < ring_size && sets.set_count < max_count; ++step) {
+    const uint32_t index = (first_set + step) % ring_size;
+    if (std::ranges::all_of(table.sets[index].members, is_disk_usable, &CodeSetMember::disk)) {
+      if (sets.set_count++ == 0) sets.first_set = index;
+      skipped_count = sets.skipped_distances.size();
+    } else if (sets.set_count != 0) {
+      if (sets.skipped_distances.size() == kMaxSkippedSetCount) break;
+      sets.skipped_distances.push_back(sets.set_count + sets.skipped_distances.size());
+    }
+  }
+  sets.skipped_distances.resize(skipped_count);
+  return sets;
+}
+
+}  // namespace
+
+Result<BaseRecord> PlanBase(const CodeSetTable& table, BaseRequest request,
+                            absl::FunctionRef<bool(DiskId)> is_disk_usable, const BaseGeometry& geometry) {
+  FAIRFS_CHECK(!table.sets.empty() && geometry.max_cell_size != 0);
+  const ByteRange range = request.range;
+  FAIRFS_RETURN_IF_ERROR(ValidateBaseRange(request.id, range));
+  BaseRecord base{.id = request.id, .range = range, .end = range.end, .code = table.code};
+  std::erase_if(request.data_ranges, [](ByteRange data) { return data.begin >= data.end; });
+  base.data_ranges = MergeRanges(std::move(request.data_ranges), 0, SIZE_MAX);
+  base.has_exact_holes = base.data_ranges.size() <= kMaxDataRangeCount;
+  if (!base.has_exact_holes)
+    base.data_ranges = MergeRanges(std::move(base.data_ranges), 0, kMaxDataRangeCount);
+  uint64_t data_bytes = 0;
+  for (const ByteRange& data : base.data_ranges) data_bytes += data.end - data.begin;
+
+  base.cell_size = ChooseCellSize(data_bytes, base.code, geometry);
+  const uint64_t stripe_count = DivideRoundingUp(data_bytes, uint64_t{base.cell_size} * base.code.data_count);
+  const auto count_sets = [&](uint64_t chunk_length) {
+    return DivideRoundingUp(stripe_count, std::max<uint64_t>(chunk_length / base.cell_size, 1));
+  };
+  const uint64_t max_count = std::min<uint64_t>(table.sets.size(), kMaxBaseSetCount);
+  if (count_sets(kMaxChunkLength) > max_count) {
+    return MakeError(ErrorCode::kLimitExceeded, "{} bytes do not fit in one base of {} code sets", data_bytes,
+                     max_count);
+  }
+  const uint64_t set_count = std::min(count_sets(geometry.chunk_length), max_count);
+  // Consecutive bases of equal size continue along the ring, so a reader's prefetch finds different disks.
+  const uint64_t position = MixBits(request.file.value) + range.begin / (range.end - range.begin) * set_count;
+  base.sets = SelectSets(table, position % table.sets.size(), set_count, is_disk_usable);
+  if (base.sets.set_count < count_sets(kMaxChunkLength)) {
+    return MakeError(ErrorCode::kUnavailable, "{} bytes need {} code sets, but only {} of {} are usable",
+                     data_bytes, count_sets(kMaxChunkLength), base.sets.set_count, table.sets.size());
+  }
+  FAIRFS_RETURN_IF_ERROR(ValidateBase(base));
+  return base;
+}
+
+}  // namespace fairfs

@@ -1,0 +1,30 @@
+// Chooses the geometry and the code sets of a new base. journal/chunk-formats.md explains the sizes.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "protocol/base.h"
+
+namespace fairfs {
+
+struct BaseGeometry {
+  uint32_t max_cell_size = 16 * kMiB;
+  // A smaller base uses fewer data chunks instead of smaller cells, which would cost seeks and index memory.
+  uint32_t min_cell_size = kMiB;
+  uint64_t chunk_length = 64 * kMiB;  // Is exceeded only if too few code sets are usable.
+};
+
+struct BaseRequest {
+  BaseId id;
+  FileId file;
+  ByteRange range;
+  std::vector<ByteRange> data_ranges;  // Inside `range`. They may overlap, and be in any order.
+};
+
+// Uses only sets whose disks are all usable. Fails with kUnavailable if those are too few for the data, and
+// with kLimitExceeded if the range is too large for any base.
+Result<BaseRecord> PlanBase(const CodeSetTable& table, BaseRequest request,
+                            absl::FunctionRef<bool(DiskId)> is_disk_usable,
+                            const BaseGeometry& geometry = {});
+
+}  // namespace fairfs

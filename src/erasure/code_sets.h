@@ -1,0 +1,30 @@
+// Builds the code sets of a pool, and adapts them when its disks change. See journal/code-sets.md.
+#pragma once
+
+#include "common/units.h"
+#include "erasure/pool_shares.h"
+#include "protocol/code_set_table.h"
+
+namespace fairfs {
+
+// Appends sets until the table is large enough to put each of `disks` in kMinSetsPerDisk, and moves no data.
+// That builds a new table from an empty one. After disks were added, call it once the replacements are
+// applied.
+Result<void> ExtendCodeSetTable(CodeSetTable& table, std::span<const PoolDisk> disks);
+
+struct MemberReplacement {
+  uint32_t set_index = 0;
+  uint8_t member_index = 0;
+  DiskId disk;
+};
+
+// Returns the replacements for all members that are not among `disks`, and then the fewest that it finds to
+// balance the rest. Applied in order, each keeps the members of its set in different failure domains.
+Result<std::vector<MemberReplacement>> PlanMemberReplacements(const CodeSetTable& table,
+                                                              std::span<const PoolDisk> disks);
+
+// Each is a new version of the table. The second states that the member has all its chunks.
+void BeginMemberReplacement(CodeSetTable& table, const MemberReplacement& replacement);
+void FinishMemberReplacement(CodeSetTable& table, uint32_t set_index, uint8_t member_index);
+
+}  // namespace fairfs
