@@ -126,6 +126,7 @@ Result<void> CheckAttached(const Operation& operation) {
 Result<void> SetSize(Operation& operation, Inode& inode, uint64_t size, uint64_t known_size = 0) {
   Transaction& transaction = operation.transaction;
   if (size != 0) FAIRFS_RETURN_IF_ERROR(WaitForAudit(operation, inode));
+  const bool is_idle = inode.IsSizeExact() && inode.handle_count == 0 && inode.lost_generations.empty();
   if (inode.NeedsAudit()) {
     // A restored truncation cannot be shared, because it keeps the data that was written after the backup.
     FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(inode));
@@ -146,7 +147,8 @@ Result<void> SetSize(Operation& operation, Inode& inode, uint64_t size, uint64_t
     inode.has_lost_writer = false;
     if (inode.handle_count != 0) ClipAppendReservation(transaction, inode.GetId(), size);
     transaction.Put(MakeKey(Table::kTruncation, inode.GetId()),
-                    TruncationRecord{.size = size, .generation = inode.generation});
+                    TruncationRecord{.size = size, .generation = inode.generation, .job = MakeJobId(operation.context.job),
+ .old_size = is_idle ? std::optional(inode.attributes.size) : std::nullopt});
   }
   if (is_growing) FAIRFS_RETURN_IF_ERROR(RaiseCharge(transaction, inode, size));
   SetChargedBytes(transaction, inode, size);

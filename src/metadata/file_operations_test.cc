@@ -300,9 +300,9 @@ TEST_F(FileTest, TruncationFencesEveryObjectPastTheSizeAndIgnoresOldReports) {
     }
   }
   std::set<ObjectId> truncated;
-  for (const TruncateObjectRequest& request : cluster.storage->truncations) {
-    EXPECT_EQ(std::pair(request.size, request.target.generation), std::pair(size, uint64_t{1}));
-    truncated.insert(request.target.object);
+  for (const auto& [group, request] : cluster.storage->truncations) {
+    EXPECT_EQ(std::pair(request.size, request.generation), std::pair(size, uint64_t{1}));
+    truncated.insert({group, request.file, request.segment});
   }
   EXPECT_EQ(truncated, expected);
   EXPECT_EQ(CountRecords(Table::kSegment), 2);

@@ -81,7 +81,7 @@ TEST_F(RestoreAuditorTest, TruncationDoesNotShareARestoredOne) {
   cluster.storage->is_refusing = false;
   ASSERT_OK(send_truncation(request));
   ASSERT_FALSE(cluster.storage->truncations.empty());
-  EXPECT_GT(cluster.storage->truncations.back().target.generation, inode.generation);
+  EXPECT_GT(cluster.storage->truncations.back().second.generation, inode.generation);
 }
 
 TEST_F(RestoreAuditorTest, AuditKeepsAnExplicitModificationTime) {

@@ -303,6 +303,9 @@ struct TruncationRecord {
   uint64_t size = 0;
   uint64_t generation = 0;
   uint32_t end_index = UINT32_MAX;  // The segments from this index on are done.
+  JobId job;
+  // The file's exact size before the truncation, if it had no handle.
+  std::optional<uint64_t> old_size;
 };
 
 struct DeletionRecord {

@@ -17,15 +17,18 @@ class FakeStorage {
               const std::vector<Address>& metadata_addresses, uint32_t server_count,
               uint32_t disks_per_server)
       : leader_(transport, metadata_addresses), disks_per_server_(disks_per_server) {
-    dispatcher_.Register<TruncateObjectRequest>(
-        [this](const Peer&, const TruncateObjectRequest& request, Callback<EmptyReply> done) {
-          if (is_refusing) return done(MakeError(ErrorCode::kUnavailable, "refused"));
-          truncations.push_back(request);
-          done(EmptyReply());
+    dispatcher_.Register<TruncateObjectsRequest>(
+        [this, &executor](const Peer&, const TruncateObjectsRequest& request, Callback<TruncateObjectsReply> done) {
+          if (is_refusing || request.group == refusing_group) return done(MakeError(ErrorCode::kUnavailable, "refused"));
+          for (const ObjectTruncation& object : request.objects) truncations.emplace_back(request.group, object);
+          ++truncation_request_count;
+          executor.ScheduleAfter(truncation_time, [done = std::move(done)]() mutable { done(TruncateObjectsReply()); });
         });
     dispatcher_.Register<DeleteFilesRequest>(
         [this](const Peer&, const DeleteFilesRequest& request, Callback<EmptyReply> done) {
           if (is_refusing) return done(MakeError(ErrorCode::kUnavailable, "refused"));
+          ++deletion_request_counts[request.disk];
+          if (request.disk == refusing_disk) return done(MakeError(ErrorCode::kUnavailable, "refused"));
           for (const FileId file : request.files) deletions.emplace(file, request.disk);
           done(EmptyReply());
         });
@@ -49,8 +52,13 @@ class FakeStorage {
 
   bool is_refusing = false;
   std::optional<DataEndReply> data_end_reply;  // For every object.
-  std::vector<TruncateObjectRequest> truncations;
+  std::vector<std::pair<GroupId, ObjectTruncation>> truncations;
+  size_t truncation_request_count = 0;
+  Duration truncation_time{};
+  std::optional<GroupId> refusing_group;  // Of truncations.
   std::set<std::pair<FileId, DiskId>> deletions;
+  std::map<DiskId, size_t> deletion_request_counts;
+  std::optional<DiskId> refusing_disk;  // Of deletions.
   Duration mark_flush_time{};
   std::map<DiskId, LogMark> stored_marks;
   ClusterMap map;

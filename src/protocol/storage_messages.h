@@ -132,17 +132,33 @@ struct DataEndRequest {
   ObjectTarget target;
 };
 
-// Removes the object's bytes from `size` on and raises its generation to `target.generation`. Creates the
-// object if necessary. Idempotent. Sent to the primary.
-struct TruncateObjectRequest {
-  static constexpr size_t kRequiredFieldCount = 2;
+// Removes the object's bytes from `size` on and raises its generation. Creates the object if necessary.
+struct ObjectTruncation {
+  FileId file;
+  uint32_t segment = 0;
+  uint64_t generation = 0;
+  uint64_t size = 0;
+};
+
+// Each object may need a seek for its index page.
+inline constexpr size_t kMaxTruncationsPerRequest = 32;
+
+struct TruncateObjectsReply {
+  std::vector<uint32_t> failed_indexes;  // Into the request's `objects`.
+};
+
+// Truncates objects of one group, each independently of the others. Idempotent. `disk` is the primary.
+struct TruncateObjectsRequest {
   static constexpr MessageType kType = 103;
   static constexpr Access kAccess = Access::kServerOnly;
-  using Reply = EmptyReply;
+  using Reply = TruncateObjectsReply;
 
-  ObjectTarget target;
-  uint64_t size = 0;
+  GroupId group;
+  DiskId disk;
+  Epoch epoch;
+  std::vector<ObjectTruncation> objects;
   FileSystemIdentity file_system;  // See DeleteFilesRequest.
+  bool is_relayed = false;         // As in ObjectTarget. A metadata server relays it too.
 };
 
 inline constexpr size_t kMaxHeldRangeCount = 4096;

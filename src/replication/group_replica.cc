@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/checksum.h"
+#include "common/concurrent_loop.h"
 #include "replication/activation.h"
 #include "replication/catch_up.h"
 #include "replication/copy_source.h"
@@ -223,10 +224,22 @@ void GroupReplica::Write(WriteRequest request, Buffer payload, Callback<WriteRep
   pipeline_->Write(std::move(request), std::move(payload), std::move(done));
 }
 
-void GroupReplica::Truncate(const TruncateObjectRequest& request, Callback<EmptyReply> done) {
+void GroupReplica::Truncate(const TruncateObjectsRequest& request, Callback<TruncateObjectsReply> done) {
   if (const Result<void> checked = CheckActivePrimary(); !checked) return done(ForwardError(checked));
-  if (request.size >= kMaxFileSize) return done(EmptyReply{});
-  pipeline_->Truncate(request, std::move(done));
+  const size_t count = request.objects.size();
+  if (count > kMaxTruncationsPerRequest) {
+    return done(MakeError(ErrorCode::kLimitExceeded, "object count {} exceeds {}", count, kMaxTruncationsPerRequest));
+  }
+  const auto reply = std::make_shared<TruncateObjectsReply>();
+  auto truncate = [pipeline = pipeline_, objects = request.objects, reply](size_t index, Callback<void> next) {
+    if (objects[index].size >= kMaxFileSize) return next({});
+    pipeline->Truncate(objects[index], [reply, index, next = std::move(next)](const Result<EmptyReply>& result) mutable {
+      if (!result) reply->failed_indexes.push_back(index);
+      next({});
+    });
+  };
+  RunConcurrentLoop(count, kMaxTruncationsPerRequest, std::move(truncate),
+                    [reply, done = std::move(done)](const Result<void>&) mutable { done(std::move(*reply)); });
 }
 
 void GroupReplica::Seal(const SealObjectRequest& request, Callback<SealObjectReply> done) {

@@ -38,7 +38,7 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   bool IsStale(const ObjectTarget& target) const;
   void Write(WriteRequest request, Buffer payload, Callback<WriteReply> done);
   void Seal(const SealObjectRequest& request, Callback<SealObjectReply> done);
-  void Truncate(const TruncateObjectRequest& request, Callback<EmptyReply> done);
+  void Truncate(const TruncateObjectsRequest& request, Callback<TruncateObjectsReply> done);
   // Returns true if the other member is faster or streams the requested unit. Loads no index page.
   bool ShouldRedirect(const ReadRequest& request) const;
   void Read(const ReadRequest& request, ReplyCallback<ReadRequest> done);

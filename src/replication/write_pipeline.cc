@@ -267,29 +267,29 @@ void WritePipeline::WriteIfUnchanged(WriteRequest request, Buffer payload, Callb
       });
 }
 
-void WritePipeline::Truncate(const TruncateObjectRequest& request, Callback<EmptyReply> done) {
-  const ObjectId object = request.target.object;
+void WritePipeline::Truncate(const ObjectTruncation& request, Callback<EmptyReply> done) {
+  const ObjectId object{group_->info.id, request.file, request.segment};
   if (IsBeingFenced(object)) return done(MakeFencingError(object, ErrorCode::kUnavailable));
   const std::optional<ObjectSummary> summary = group_->disk.GetStore().FindObject(object);
   const uint64_t generation = summary ? summary->generation : 0;
-  if (generation > request.target.generation) return done(EmptyReply{});
+  if (generation > request.generation) return done(EmptyReply{});
   if (!IsPageResident(object)) {
     return LoadPageAndRepeat<EmptyReply>(
         object, std::move(done),
         [this, request](Callback<EmptyReply> reply) { Truncate(request, std::move(reply)); });
   }
-  if (generation < request.target.generation)
+  if (generation < request.generation)
     return StartTruncation(request, {group_->info.epoch, next_sequence_}, std::move(done));
 
   // An attempt of an earlier epoch may be on this disk only. Like a retried write, it is written again with
   // its first version, which is that of the object's last hole, so later writes keep their data.
   PlanRange(group_->disk, object, kMaxFileSize - 1, 1,
-            [this, self = shared_from_this(), request,
+            [this, self = shared_from_this(), object, request,
              done = std::move(done)](const Result<ReadPlan>& plan) mutable {
               if (group_->is_retired) return done(group_->MakeRetiredError());
               if (!plan) return done(ForwardError(plan));
               if (plan->extents.empty()) return done(EmptyReply{});
-              if (const Result<void> checked = CheckGeneration(request.target); !checked)
+              if (const Result<void> checked = CheckGeneration({.object = object, .generation = request.generation}); !checked)
                 return done(ForwardError(checked));
               const Extent& last = plan->extents.front().extent;
               if (!last.is_hole || last.version.epoch == group_->info.epoch) return done(EmptyReply{});
@@ -297,13 +297,13 @@ void WritePipeline::Truncate(const TruncateObjectRequest& request, Callback<Empt
             });
 }
 
-void WritePipeline::StartTruncation(const TruncateObjectRequest& request, Version version,
+void WritePipeline::StartTruncation(const ObjectTruncation& request, Version version,
                                     Callback<EmptyReply> done) {
   if (const Result<void> checked = CheckRedundancy(); !checked) return done(ForwardError(checked));
-  const ObjectId object = request.target.object;
+  const ObjectId object{group_->info.id, request.file, request.segment};
   const Extent hole{request.size, kMaxFileSize - request.size, version, true};
   StartWrite(group_->MakeTag(kUrgentJob),
-             {.object = object, .generation = request.target.generation, .pieces = {{hole}}}, Buffer(),
+             {.object = object, .generation = request.generation, .pieces = {{hole}}}, Buffer(),
              [done = std::move(done)](Result<WriteReply> reply) mutable {
                if (!reply) return done(ForwardError(reply));
                done(EmptyReply{});

@@ -27,7 +27,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   void SetCopier(std::shared_ptr<UncommittedCopier> copier) { copier_ = std::move(copier); }
 
   void Write(WriteRequest request, Buffer payload, Callback<WriteReply> done);
-  void Truncate(const TruncateObjectRequest& request, Callback<EmptyReply> done);
+  void Truncate(const ObjectTruncation& request, Callback<EmptyReply> done);
   void Seal(const SealObjectRequest& request, Callback<SealObjectReply> done);
 
   // Returns kStaleGeneration if `target` predates a truncation or seal of its object, finished or not.
@@ -113,7 +113,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   uint64_t ComputeNewRemainder(const WriteRequest& request, uint64_t size) const;
   void WriteWhenReserved(WriteRequest request, Buffer payload, uint64_t budget_bytes,
                          Callback<WriteReply> done);
-  void StartTruncation(const TruncateObjectRequest& request, Version version, Callback<EmptyReply> done);
+  void StartTruncation(const ObjectTruncation& request, Version version, Callback<EmptyReply> done);
   // `is_window_copied` is the result of UncommittedCopier::CheckWholeWindow.
   void StartWrite(const RequestTag& tag, WriteRecord record, Buffer payload, Callback<WriteReply> done,
                   bool is_window_copied = false);

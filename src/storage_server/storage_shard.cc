@@ -16,6 +16,9 @@ MemberTarget GetMemberTarget(const ObjectTarget& target) {
 MemberTarget GetMemberTarget(const ListObjectsRequest& request) {
   return {request.disk, request.first.group, request.epoch};
 }
+MemberTarget GetMemberTarget(const TruncateObjectsRequest& request) {
+  return {request.disk, request.group, request.epoch};
+}
 MemberTarget GetMemberTarget(const ScrubRequest& request) {
   return {request.disk, request.object.group, request.epoch};
 }
@@ -68,15 +71,22 @@ Result<void> CheckSenderIdentity(const ClusterMap& map, const FileSystemIdentity
                    sender.id, sender.restore_stamp, own.id, own.restore_stamp);
 }
 
+// Returns whether the sender has asked this shard to forward `request`.
+template <typename Request>
+bool ClearRelayFlag(Request& request) {
+  if constexpr (Request::kAccess == Access::kAnyPeer) return std::exchange(request.target.is_relayed, false);
+  if constexpr (std::is_same_v<Request, TruncateObjectsRequest>) return std::exchange(request.is_relayed, false);
+  return false;
+}
+
 // Forwards a request whose capability has been checked.
 template <typename Request>
 void RelayToMember(Transport& transport, const ClusterMap& map, const Request& request, Buffer payload,
                    ReplyCallback<Request> done) {
   constexpr Duration kRelayTimeout = 30s;
-  const DiskInfo* disk = map.FindDisk(request.target.disk);
-  if (disk == nullptr) {
-    return done(MakeError(ErrorCode::kUnavailable, "disk {} is not in the cluster map", request.target.disk));
-  }
+  const DiskId id = GetMemberTarget(request).disk;
+  const DiskInfo* disk = map.FindDisk(id);
+  if (disk == nullptr) return done(MakeError(ErrorCode::kUnavailable, "disk {} is not in the cluster map", id));
   SendRequest(transport, disk->address, Lane::kData, request, std::move(payload), kRelayTimeout,
               std::move(done));
 }
@@ -160,11 +170,8 @@ void StorageShard::RegisterGroupHandler(Handler handler) {
           peer, request.target.capability, GetAccessRequest(request), executor_.GetWallTime());
       if (!allowed) return done(ForwardError(allowed));
     }
-    if constexpr (Request::kAccess == Access::kAnyPeer || std::is_same_v<Request, TruncateObjectRequest>) {
-      if (std::exchange(request.target.is_relayed, false)) {
-        return RelayToMember(transport_, map(), request, std::move(payload), std::move(done));
-      }
-    }
+    if (ClearRelayFlag(request))
+      return RelayToMember(transport_, map(), request, std::move(payload), std::move(done));
     RouteToReplica(handler, /*may_refresh=*/true, std::move(request), std::move(payload), std::move(done));
   });
 }
@@ -190,7 +197,7 @@ void StorageShard::RouteToReplica(Handler handler, bool may_refresh, Request req
                             request.target.generation, request.target.object.file));
     }
   }
-  if constexpr (std::is_same_v<Request, TruncateObjectRequest> ||
+  if constexpr (std::is_same_v<Request, TruncateObjectsRequest> ||
                 std::is_same_v<Request, SealObjectRequest>) {
     if (const Result<void> checked = CheckSenderIdentity(map(), request.file_system); !checked)
       return done(ForwardError(checked));
@@ -264,7 +271,7 @@ void StorageShard::RegisterClientHandlers() {
       [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
         OmitPayload(std::move(done))(replica.GetDataEnd(request.target));
       });
-  RegisterGroupHandler<TruncateObjectRequest>(
+  RegisterGroupHandler<TruncateObjectsRequest>(
       [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
         replica.Truncate(request, OmitPayload(std::move(done)));
       });

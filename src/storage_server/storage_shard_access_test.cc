@@ -62,7 +62,7 @@ TEST_F(StorageShardAccessTest, CapabilityCoversOneFileAndJobUntilItExpires) {
 }
 
 TEST_F(StorageShardAccessTest, MaintenanceRequestsNeedClusterKey) {
-  EXPECT_ERROR(Call(TruncateObjectRequest{BuildTarget(true, true)}), ErrorCode::kNotPermitted);
+  EXPECT_ERROR(Call(TruncateObjectsRequest{.objects = {{kFile}}}), ErrorCode::kNotPermitted);
   EXPECT_ERROR(Call(DeleteFilesRequest{.files = {kFile}}), ErrorCode::kNotPermitted);
 }
 

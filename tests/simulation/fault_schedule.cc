@@ -20,7 +20,7 @@ constexpr uint64_t kTailBlockCount = 8;
 // The steps of the protocols, at which a fault is most likely to find a bug.
 constexpr std::array kCriticalTypes = {
     WriteRequest::kType,          ReadRequest::kType,        DataEndRequest::kType,
-    TruncateObjectRequest::kType, DeleteFilesRequest::kType, ListObjectsRequest::kType,
+    TruncateObjectsRequest::kType, DeleteFilesRequest::kType, ListObjectsRequest::kType,
     ReplicateRequest::kType,      FenceRequest::kType,       MergeRequest::kType,
     LeaseRequest::kType,          ListExtentsRequest::kType, FetchRequest::kType,
     ListRequestsRequest::kType,   HeartbeatRequest::kType,   GetClusterMapRequest::kType,
@@ -331,7 +331,7 @@ Result<void> FaultSchedule::LoseCopyDuringRepair(const ClusterMap& map) {
   if (loses_failover && cluster_.storage_hosts().size() == 2) {
     bool has_no_write = random_.DrawChance(0.5);
     if (has_no_write) {
-      for (const MessageType type : {WriteRequest::kType, TruncateObjectRequest::kType})
+      for (const MessageType type : {WriteRequest::kType, TruncateObjectsRequest::kType})
         lost_mutations.push_back(lost_types_.emplace(type, false));
       RunUntil([] { return false; }, 1s);
       has_no_write = cluster_.CheckReplicasAreEqual(map).has_value();

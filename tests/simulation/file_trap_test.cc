@@ -69,7 +69,7 @@ TEST_F(FileTrapTest, Trap11RetryAfterTruncationTakesEffectOnce) {
 
 TEST_F(FileTrapTest, Trap11NewLeaderCompletesTruncationOfDeadClient) {
   StartCluster();
-  DropMessages(TruncateObjectRequest::kType, /*is_reply=*/false, *primary_);
+  DropMessages(TruncateObjectsRequest::kType, /*is_reply=*/false, *primary_);
   Submit(0, MakeTruncation(8));
   RunFor(500ms);
   GetClient(0).Kill();

@@ -154,18 +154,18 @@ TEST_F(RestartTest, TruncationRetriedAfterFailoverSurvivesAnOldImage) {
 
 TEST_F(RestartTest, TruncationRepeatedInALaterEpochKeepsLaterWrites) {
   StartCluster();
-  TruncateObjectRequest request;
+  TruncateObjectsRequest request;
   cluster_->network().InterceptOutgoing([&request](const InterceptedCall& call) {
-    if (call.request.type == TruncateObjectRequest::kType)
-      request = Decode<TruncateObjectRequest>(call.request.body).value();
+    if (call.request.type == TruncateObjectsRequest::kType)
+      request = Decode<TruncateObjectsRequest>(call.request.body).value();
   });
   Run(0, MakeTruncation(0));
   Run(0, MakeWrite());
   secondary_->Kill();
   const OperationId write = Run(0, MakeWrite()).id;
   const ClusterMap map = cluster_->GetStatus().value().map;
-  request.target.epoch = map.FindGroup(group_)->epoch;
-  EXPECT_OK(cluster_->CallServer(map.FindDisk(request.target.disk)->address, request));
+  request.epoch = map.FindGroup(group_)->epoch;
+  EXPECT_THAT(cluster_->CallServer(map.FindDisk(request.disk)->address, request).value().failed_indexes, testing::IsEmpty());
   ExpectData(1, write);
   secondary_->Start();
   ExpectEqualReplicas();
