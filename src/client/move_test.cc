@@ -95,7 +95,9 @@ TEST_F(MoveTest, OtherMetadataCannotSealTruncateOrDelete) {
   const uint64_t own_id = map.GetIdentity().id;
   for (const FileSystemIdentity sender : {FileSystemIdentity{own_id, 1}, FileSystemIdentity{own_id + 1, 0}}) {
     EXPECT_ERROR(call_primary(SealObjectRequest{target, /*max_gap=*/0, sender}), ErrorCode::kUnavailable);
-    EXPECT_ERROR(call_primary(TruncateObjectsRequest{group.id, primary.id, group.epoch, {{id, 0, target.generation}}, sender}), ErrorCode::kUnavailable);
+    EXPECT_ERROR(call_primary(TruncateObjectsRequest{
+                     group.id, primary.id, group.epoch, {{id, 0, target.generation}}, sender}),
+                 ErrorCode::kUnavailable);
     EXPECT_ERROR(call_primary(DeleteFilesRequest{primary.id, {id}, sender}), ErrorCode::kUnavailable);
   }
   EXPECT_EQ(SumDataBytes(id), 2 * 4);

@@ -30,7 +30,8 @@ TEST_F(TruncationTest, ReaderOfAnExpiredSessionDoesNotUseItsOldLayout) {
   const std::string old_data = GenerateBytes(kMiB + 10);
   const auto old_writer = Open(first);
   const auto reader = Wait<std::shared_ptr<FileHandle>>([&](auto done) {
-    second.core.Open({.path = {.path = "file"}}, 0, {}, std::move(done)); }).value();
+                        second.core.Open({.path = {.path = "file"}}, 0, {}, std::move(done));
+                      }).value();
   ASSERT_OK(Write(*old_writer, 0, old_data));
   ASSERT_OK(Close(*old_writer));
   ASSERT_TRUE(Read(*reader, 0, 2 * kMiB) == old_data);

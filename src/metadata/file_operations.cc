@@ -146,9 +146,12 @@ Result<void> SetSize(Operation& operation, Inode& inode, uint64_t size, uint64_t
     // It is fenced, and a handle writes in the new generation only once a leader has confirmed it there.
     inode.has_lost_writer = false;
     if (inode.handle_count != 0) ClipAppendReservation(transaction, inode.GetId(), size);
-    transaction.Put(MakeKey(Table::kTruncation, inode.GetId()),
-                    TruncationRecord{.size = size, .generation = inode.generation, .job = MakeJobId(operation.context.job),
- .old_size = is_idle ? std::optional(inode.attributes.size) : std::nullopt});
+    transaction.Put(
+        MakeKey(Table::kTruncation, inode.GetId()),
+        TruncationRecord{.size = size,
+                         .generation = inode.generation,
+                         .job = MakeJobId(operation.context.job),
+                         .old_size = is_idle ? std::optional(inode.attributes.size) : std::nullopt});
   }
   if (is_growing) FAIRFS_RETURN_IF_ERROR(RaiseCharge(transaction, inode, size));
   SetChargedBytes(transaction, inode, size);

@@ -27,7 +27,8 @@ std::vector<GroupId> ListAffectedGroups(const SegmentLayout& layout, uint64_t se
   if ((end - begin) / layout.stripe_unit >= layout.targets.size()) return ListLayoutGroups(layout);
   const StripeMap map(layout);
   std::set<GroupId> groups;
-  for (uint64_t offset = begin; offset < end; offset += layout.stripe_unit) groups.insert(map.GetGroup(offset));
+  for (uint64_t offset = begin; offset < end; offset += layout.stripe_unit)
+    groups.insert(map.GetGroup(offset));
   return {groups.begin(), groups.end()};
 }
 
@@ -124,7 +125,8 @@ void FileTruncator::StartStep(FileId file, JobId job) {
       record_batch, lifetime_.Guard([this, objects = std::move(objects), record = *record,
                                      finish = std::move(finish)](const Result<void>& confirmed) mutable {
         unconfirmed_object_count_ -= objects.size();
-        if (confirmed) sender_.TruncateObjects(record.job, objects, record.generation, record.size, std::move(finish));
+        if (confirmed)
+          sender_.TruncateObjects(record.job, objects, record.generation, record.size, std::move(finish));
       }));
 }
 

@@ -7,26 +7,32 @@ namespace {
 class ReclamationTest : public testing::Test {
  protected:
   // Creates a closed file of `size` bytes with `segment_count` segments after the first. Returns their view.
-  FileView CreateFile(const std::string& path, uint32_t segment_count, std::optional<uint64_t> size = std::nullopt) {
+  FileView CreateFile(const std::string& path, uint32_t segment_count,
+                      std::optional<uint64_t> size = std::nullopt) {
     const OpenReply open = client.OpenForWriting(path).value();
     FileView view = client.Allocate(open, 1, segment_count).value();
-    EXPECT_OK(client.Close(open, {.data_end = size.value_or(GetSegmentRange(segment_count, view.segment_size).end)}));
+    EXPECT_OK(client.Close(
+        open, {.data_end = size.value_or(GetSegmentRange(segment_count, view.segment_size).end)}));
     return view;
   }
 
   void StartTruncation(const std::string& path) {
     ++pending_count;
-    client.Send(client.Prepare(TruncateRequest{.path = {.path = path}}), [this](const Result<TruncateReply>& reply) {
-      EXPECT_OK(reply);
-      --pending_count;
-    });
+    client.Send(client.Prepare(TruncateRequest{.path = {.path = path}}),
+                [this](const Result<TruncateReply>& reply) {
+                  EXPECT_OK(reply);
+                  --pending_count;
+                });
   }
 
-  bool WaitForTruncations() { return cluster.executor.RunUntil([this] { return pending_count == 0; }); }
+  bool WaitForTruncations() {
+    return cluster.executor.RunUntil([this] { return pending_count == 0; });
+  }
 
   std::set<ObjectId> ListTruncatedObjects() const {
     std::set<ObjectId> objects;
-    for (const auto& [group, object] : storage.truncations) objects.insert({group, object.file, object.segment});
+    for (const auto& [group, object] : storage.truncations)
+      objects.insert({group, object.file, object.segment});
     return objects;
   }
 
@@ -98,7 +104,8 @@ TEST_F(ReclamationTest, DeletionIsRepeatedOnlyInTheGroupsOfAFailingDisk) {
   ASSERT_OK(client.Unlink("a"));
   cluster.executor.RunFor(10s);
   EXPECT_GT(storage.deletion_request_counts[DiskId{0}], 1);
-  EXPECT_TRUE(std::ranges::any_of(storage.deletion_request_counts, [](const auto& entry) { return entry.second == 1; }));
+  EXPECT_TRUE(std::ranges::any_of(storage.deletion_request_counts,
+                                  [](const auto& entry) { return entry.second == 1; }));
   storage.refusing_disk.reset();
   cluster.executor.RunFor(3s);
   EXPECT_EQ(storage.deletions.size(), TestCluster::kDiskCount);

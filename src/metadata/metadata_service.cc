@@ -141,16 +141,16 @@ void MetadataService::RegisterHandlers() {
     });
   });
   // From a leader that cannot connect to the storage servers.
-  dispatcher_.Register<TruncateObjectsRequest>([this](const Peer&, TruncateObjectsRequest request,
-                                                     Callback<TruncateObjectsReply> done) {
-    constexpr Duration kRelayTimeout = 2s;
-    const Result<std::optional<std::string>> value = store_.Get(MakeKey(Table::kDisk, request.disk));
-    const Result<DiskInfo> disk =
-        Decode<DiskInfo>(value.value_or(std::nullopt).value_or(""), UnknownFields::kSkip);
-    if (!disk) return done(MakeError(ErrorCode::kUnavailable, "disk {} is not known", request.disk));
-    request.is_relayed = false;
-    SendRequest(transport_, disk->address, request, kRelayTimeout, std::move(done));
-  });
+  dispatcher_.Register<TruncateObjectsRequest>(
+      [this](const Peer&, TruncateObjectsRequest request, Callback<TruncateObjectsReply> done) {
+        constexpr Duration kRelayTimeout = 2s;
+        const Result<std::optional<std::string>> value = store_.Get(MakeKey(Table::kDisk, request.disk));
+        const Result<DiskInfo> disk =
+            Decode<DiskInfo>(value.value_or(std::nullopt).value_or(""), UnknownFields::kSkip);
+        if (!disk) return done(MakeError(ErrorCode::kUnavailable, "disk {} is not known", request.disk));
+        request.is_relayed = false;
+        SendRequest(transport_, disk->address, request, kRelayTimeout, std::move(done));
+      });
   dispatcher_.Register<FindDeletedFilesRequest>(
       [this](const Peer&, const FindDeletedFilesRequest& request, Callback<FindDeletedFilesReply> done) {
         if (!leader_) return done(MakeNotLeaderError());

@@ -17,6 +17,8 @@ constexpr size_t kMaxDeletionRoundCount = 16;
 constexpr size_t kMaxPairsPerRound = 65536;
 constexpr Duration kDeletionTimeout = 10s;
 constexpr Duration kDeletionRetryDelay = 2s;
+// A disk forgets a tombstone after an hour, and a restore needs it until the deletion is complete.
+constexpr Duration kTombstoneRenewalInterval = 10min;
 constexpr size_t kSegmentsPerPurgeStep = 512;
 
 }  // namespace
@@ -26,6 +28,7 @@ struct ObjectReclaimer::DeletionRound {
     FileId id;
     bool has_segment_records = false;
     std::vector<GroupId> groups;
+    TimePoint start_time;  // See DeletedFile.
   };
 
   std::vector<File> files;
@@ -39,8 +42,14 @@ struct ObjectReclaimer::DeletionRound {
   }
 };
 
-ObjectReclaimer::ObjectReclaimer(SpeculativeState& state, Transport& transport, const ClusterMap& map, std::vector<Address> follower_addresses, FileTruncator::TruncationObserver on_truncated)
-    : state_(state), executor_(state.executor()), transport_(transport), map_(map), truncator_(state, transport, map, std::move(follower_addresses), std::move(on_truncated)) {
+ObjectReclaimer::ObjectReclaimer(SpeculativeState& state, Transport& transport, const ClusterMap& map,
+                                 std::vector<Address> follower_addresses,
+                                 FileTruncator::TruncationObserver on_truncated)
+    : state_(state),
+      executor_(state.executor()),
+      transport_(transport),
+      map_(map),
+      truncator_(state, transport, map, std::move(follower_addresses), std::move(on_truncated)) {
   ScanEarlierDeletions();
   lifetime_.SchedulePeriodically(executor_, kDeletionInterval, [this] {
     ScanEarlierDeletions();
@@ -92,16 +101,20 @@ void ObjectReclaimer::StartDeletionRound() {
   const auto round = std::make_shared<DeletionRound>();
   std::map<GroupId, std::vector<FileId>> files_by_group;
   Transaction transaction(state_);
-  for (size_t pair_count = 0;
-       !deleted_files_.empty() && round->files.size() < kFilesPerDeletionRound && pair_count < kMaxPairsPerRound;
+  for (size_t pair_count = 0; !deleted_files_.empty() && round->files.size() < kFilesPerDeletionRound &&
+                              pair_count < kMaxPairsPerRound;
        deleted_files_.pop_front()) {
-    auto& [file, failed_groups] = deleted_files_.front();
+    auto& [file, failed_groups, start_time] = deleted_files_.front();
     DeletionRecord record =
         transaction.Get<DeletionRecord>(MakeKey(Table::kDeletion, file)).value_or(DeletionRecord());
-    if (!failed_groups.empty()) record.groups = std::move(failed_groups);
+    if (failed_groups.empty() || executor_.GetTime() - start_time >= kTombstoneRenewalInterval) {
+      start_time = executor_.GetTime();
+    } else {
+      record.groups = std::move(failed_groups);
+    }
     pair_count += record.groups.size();
     for (const GroupId group : record.groups) files_by_group[group].push_back(file);
-    round->files.push_back({file, record.has_segment_records, std::move(record.groups)});
+    round->files.push_back({file, record.has_segment_records, std::move(record.groups), start_time});
   }
   for (const auto& [group, files] : files_by_group) {
     for (const GroupMember& member : map_.groups.at(group.value).members)
@@ -121,7 +134,8 @@ void ObjectReclaimer::StartDeletionRound() {
     ++round->request_count;
     ++request_count_;
     SendRequest(transport_, disk.address, DeleteFilesRequest{disk.id, std::move(files), map_.GetIdentity()},
-                kDeletionTimeout, lifetime_.Guard([this, round, id = disk.id](const Result<EmptyReply>& reply) {
+                kDeletionTimeout,
+                lifetime_.Guard([this, round, id = disk.id](const Result<EmptyReply>& reply) {
                   --request_count_;
                   if (!reply) round->RecordFailure(id);
                   if (--round->request_count == 0) FinishDeletionRound(*round);
@@ -137,7 +151,7 @@ void ObjectReclaimer::FinishDeletionRound(DeletionRound& round) {
   for (DeletionRound::File& file : round.files) {
     std::erase_if(file.groups, [&](GroupId group) { return !round.failed_groups.contains(group); });
     if (!file.groups.empty()) {
-      failed_files.push_back({file.id, {file.groups.begin(), file.groups.end()}});
+      failed_files.push_back({file.id, {file.groups.begin(), file.groups.end()}, file.start_time});
     } else if (file.has_segment_records) {
       purge_ranges_.push_back(MakePrefixRange(MakeKey(Table::kSegment, file.id)));
     } else {

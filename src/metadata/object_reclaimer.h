@@ -26,6 +26,7 @@ class ObjectReclaimer {
   struct DeletedFile {
     FileId id;
     std::vector<GroupId> failed_groups;  // Only these are repeated. Empty before the first attempt.
+    TimePoint start_time;                // Of the last attempt in all groups.
   };
 
   // Queues one page of the deletions of earlier leaders. There may be too many to read within the lease.
@@ -44,8 +45,8 @@ class ObjectReclaimer {
 
   std::optional<KeyRange> unscanned_deletions_ = MakePrefixRange(MakeKey(Table::kDeletion));
   std::set<FileId> deletions_during_scan_;
-  std::deque<DeletedFile> deleted_files_;   // Their objects are to be deleted next.
-  std::deque<KeyRange> purge_ranges_;  // The remaining segment records of files without objects.
+  std::deque<DeletedFile> deleted_files_;  // Their objects are to be deleted next.
+  std::deque<KeyRange> purge_ranges_;      // The remaining segment records of files without objects.
   size_t deletion_count_ = 0;
   size_t round_count_ = 0;
   size_t request_count_ = 0;  // In flight, of all rounds.

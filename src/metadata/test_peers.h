@@ -17,13 +17,16 @@ class FakeStorage {
               const std::vector<Address>& metadata_addresses, uint32_t server_count,
               uint32_t disks_per_server)
       : leader_(transport, metadata_addresses), disks_per_server_(disks_per_server) {
-    dispatcher_.Register<TruncateObjectsRequest>(
-        [this, &executor](const Peer&, const TruncateObjectsRequest& request, Callback<TruncateObjectsReply> done) {
-          if (is_refusing || request.group == refusing_group) return done(MakeError(ErrorCode::kUnavailable, "refused"));
-          for (const ObjectTruncation& object : request.objects) truncations.emplace_back(request.group, object);
-          ++truncation_request_count;
-          executor.ScheduleAfter(truncation_time, [done = std::move(done)]() mutable { done(TruncateObjectsReply()); });
-        });
+    dispatcher_.Register<TruncateObjectsRequest>([this, &executor](const Peer&,
+                                                                   const TruncateObjectsRequest& request,
+                                                                   Callback<TruncateObjectsReply> done) {
+      if (is_refusing || request.group == refusing_group)
+        return done(MakeError(ErrorCode::kUnavailable, "refused"));
+      for (const ObjectTruncation& object : request.objects) truncations.emplace_back(request.group, object);
+      ++truncation_request_count;
+      executor.ScheduleAfter(truncation_time,
+                             [done = std::move(done)]() mutable { done(TruncateObjectsReply()); });
+    });
     dispatcher_.Register<DeleteFilesRequest>(
         [this](const Peer&, const DeleteFilesRequest& request, Callback<EmptyReply> done) {
           if (is_refusing) return done(MakeError(ErrorCode::kUnavailable, "refused"));

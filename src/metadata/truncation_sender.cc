@@ -80,10 +80,11 @@ void TruncationSender::SendBatches(GroupId group) {
       request.objects.push_back(batch.items.emplace_back(TakeNextItem(queue)).truncation);
     for (const Address& address : ListAddresses(*info, queue.route)) {
       ++batch.unanswered_count;
-      SendRequest(transport_, address, request, kRequestTimeout,
-                  lifetime_.Guard([this, group, id = last_batch_id_](const Result<TruncateObjectsReply>& reply) {
-                    HandleReply(group, id, reply);
-                  }));
+      SendRequest(
+          transport_, address, request, kRequestTimeout,
+          lifetime_.Guard([this, group, id = last_batch_id_](const Result<TruncateObjectsReply>& reply) {
+            HandleReply(group, id, reply);
+          }));
     }
   }
 }

@@ -19,7 +19,8 @@ class TruncationSender {
 
   // Repeats the request for each object until it succeeds, and then runs `done` from a later task. The
   // objects belong to committed groups, and are created if they are absent. Jobs take turns in each group.
-  void TruncateObjects(JobId job, const std::vector<ObjectId>& objects, uint64_t generation, uint64_t size, Task done);
+  void TruncateObjects(JobId job, const std::vector<ObjectId>& objects, uint64_t generation, uint64_t size,
+                       Task done);
 
   // Returns the number of objects that are queued or in flight, without those of failing groups.
   size_t GetBacklog() const { return backlog_; }
@@ -49,7 +50,7 @@ class TruncationSender {
 
   struct GroupQueue {
     std::map<JobId, std::deque<Item>> waiting;
-    JobId last_job;  // Whose item was sent last.
+    JobId last_job;                     // Whose item was sent last.
     std::map<uint64_t, Batch> batches;  // In flight, by id.
     size_t item_count = 0;              // Of both.
     Epoch epoch;                        // Of `batches`.

@@ -228,18 +228,22 @@ void GroupReplica::Truncate(const TruncateObjectsRequest& request, Callback<Trun
   if (const Result<void> checked = CheckActivePrimary(); !checked) return done(ForwardError(checked));
   const size_t count = request.objects.size();
   if (count > kMaxTruncationsPerRequest) {
-    return done(MakeError(ErrorCode::kLimitExceeded, "object count {} exceeds {}", count, kMaxTruncationsPerRequest));
+    return done(
+        MakeError(ErrorCode::kLimitExceeded, "object count {} exceeds {}", count, kMaxTruncationsPerRequest));
   }
   const auto reply = std::make_shared<TruncateObjectsReply>();
-  auto truncate = [pipeline = pipeline_, objects = request.objects, reply](size_t index, Callback<void> next) {
+  auto truncate = [pipeline = pipeline_, objects = request.objects, reply](size_t index,
+                                                                           Callback<void> next) {
     if (objects[index].size >= kMaxFileSize) return next({});
-    pipeline->Truncate(objects[index], [reply, index, next = std::move(next)](const Result<EmptyReply>& result) mutable {
-      if (!result) reply->failed_indexes.push_back(index);
-      next({});
-    });
+    pipeline->Truncate(objects[index],
+                       [reply, index, next = std::move(next)](const Result<EmptyReply>& result) mutable {
+                         if (!result) reply->failed_indexes.push_back(index);
+                         next({});
+                       });
   };
-  RunConcurrentLoop(count, kMaxTruncationsPerRequest, std::move(truncate),
-                    [reply, done = std::move(done)](const Result<void>&) mutable { done(std::move(*reply)); });
+  RunConcurrentLoop(
+      count, kMaxTruncationsPerRequest, std::move(truncate),
+      [reply, done = std::move(done)](const Result<void>&) mutable { done(std::move(*reply)); });
 }
 
 void GroupReplica::Seal(const SealObjectRequest& request, Callback<SealObjectReply> done) {

@@ -289,7 +289,9 @@ void WritePipeline::Truncate(const ObjectTruncation& request, Callback<EmptyRepl
               if (group_->is_retired) return done(group_->MakeRetiredError());
               if (!plan) return done(ForwardError(plan));
               if (plan->extents.empty()) return done(EmptyReply{});
-              if (const Result<void> checked = CheckGeneration({.object = object, .generation = request.generation}); !checked)
+              if (const Result<void> checked =
+                      CheckGeneration({.object = object, .generation = request.generation});
+                  !checked)
                 return done(ForwardError(checked));
               const Extent& last = plan->extents.front().extent;
               if (!last.is_hole || last.version.epoch == group_->info.epoch) return done(EmptyReply{});

@@ -75,7 +75,8 @@ Result<void> CheckSenderIdentity(const ClusterMap& map, const FileSystemIdentity
 template <typename Request>
 bool ClearRelayFlag(Request& request) {
   if constexpr (Request::kAccess == Access::kAnyPeer) return std::exchange(request.target.is_relayed, false);
-  if constexpr (std::is_same_v<Request, TruncateObjectsRequest>) return std::exchange(request.is_relayed, false);
+  if constexpr (std::is_same_v<Request, TruncateObjectsRequest>)
+    return std::exchange(request.is_relayed, false);
   return false;
 }
 
@@ -86,7 +87,8 @@ void RelayToMember(Transport& transport, const ClusterMap& map, const Request& r
   constexpr Duration kRelayTimeout = 30s;
   const DiskId id = GetMemberTarget(request).disk;
   const DiskInfo* disk = map.FindDisk(id);
-  if (disk == nullptr) return done(MakeError(ErrorCode::kUnavailable, "disk {} is not in the cluster map", id));
+  if (disk == nullptr)
+    return done(MakeError(ErrorCode::kUnavailable, "disk {} is not in the cluster map", id));
   SendRequest(transport, disk->address, Lane::kData, request, std::move(payload), kRelayTimeout,
               std::move(done));
 }

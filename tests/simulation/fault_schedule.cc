@@ -19,12 +19,12 @@ constexpr uint64_t kTailBlockCount = 8;
 
 // The steps of the protocols, at which a fault is most likely to find a bug.
 constexpr std::array kCriticalTypes = {
-    WriteRequest::kType,          ReadRequest::kType,        DataEndRequest::kType,
+    WriteRequest::kType,           ReadRequest::kType,        DataEndRequest::kType,
     TruncateObjectsRequest::kType, DeleteFilesRequest::kType, ListObjectsRequest::kType,
-    ReplicateRequest::kType,      FenceRequest::kType,       MergeRequest::kType,
-    LeaseRequest::kType,          ListExtentsRequest::kType, FetchRequest::kType,
-    ListRequestsRequest::kType,   HeartbeatRequest::kType,   GetClusterMapRequest::kType,
-    TruncateRequest::kType,       GetSegmentsRequest::kType, CloseRequest::kType};
+    ReplicateRequest::kType,       FenceRequest::kType,       MergeRequest::kType,
+    LeaseRequest::kType,           ListExtentsRequest::kType, FetchRequest::kType,
+    ListRequestsRequest::kType,    HeartbeatRequest::kType,   GetClusterMapRequest::kType,
+    TruncateRequest::kType,        GetSegmentsRequest::kType, CloseRequest::kType};
 
 template <typename Host>
 Host* FindHost(std::deque<Host>& hosts, const SimulatedHost& target) {

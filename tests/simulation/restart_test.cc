@@ -165,7 +165,8 @@ TEST_F(RestartTest, TruncationRepeatedInALaterEpochKeepsLaterWrites) {
   const OperationId write = Run(0, MakeWrite()).id;
   const ClusterMap map = cluster_->GetStatus().value().map;
   request.epoch = map.FindGroup(group_)->epoch;
-  EXPECT_THAT(cluster_->CallServer(map.FindDisk(request.disk)->address, request).value().failed_indexes, testing::IsEmpty());
+  EXPECT_THAT(cluster_->CallServer(map.FindDisk(request.disk)->address, request).value().failed_indexes,
+              testing::IsEmpty());
   ExpectData(1, write);
   secondary_->Start();
   ExpectEqualReplicas();
