@@ -112,7 +112,8 @@ class EtcdLauncher {
     report_.has_log = wal.has_value();
     report_.is_original = wal && IsEtcdDirectoryOriginal(member_.directory);
     report_.position = wal ? wal->position : LogMark();
-    member_id_ = wal ? wal->member_id : 0;
+    report_.member_id = wal ? wal->member_id : 0;
+    report_.cluster_member_ids = ReadEtcdMemberIds(member_.directory).value_or(std::vector<uint64_t>());
     if (!wal) {
       spdlog::warn(
           "{0} has no log. At the first start of a new cluster, pass --bootstrap or create {0}.bootstrap.",
@@ -169,6 +170,7 @@ class EtcdLauncher {
     if (std::exchange(report_.reason, reason) != reason)
       spdlog::warn("etcd member {} waits: {}", report_.index, reason);
     report_.is_in_doubt = is_in_doubt;
+    report_.has_pending_addition = !addition_endpoint_.empty();
     EtcdObservation observation{.members = std::vector<EtcdMemberObservation>(config_.etcd_members.size()),
                                 .metadata_server_count = config_.metadata_servers.size()};
     std::set<uint32_t> storage_servers;
@@ -218,7 +220,7 @@ class EtcdLauncher {
     }
     const Result<std::vector<ListedEtcdMember>> members = programs_.ListMembers(quorum.endpoints.front());
     if (!members) return ForwardError(members);
-    const auto listed = std::ranges::find(*members, member_id_, &ListedEtcdMember::id);
+    const auto listed = std::ranges::find(*members, report_.member_id, &ListedEtcdMember::id);
     // A second bootstrap yields the same member ids, so a log from before a restore could win an election.
     const bool is_foreign =
         position.index != 0 && quorum.head.index != 0 && position.log_id != quorum.head.log_id;
@@ -490,7 +492,6 @@ class EtcdLauncher {
   AdminClient client_;
   EtcdMemberReport report_;
   std::vector<LogMark> reported_positions_ = std::vector<LogMark>(config_.etcd_members.size());
-  uint64_t member_id_ = 0;
   std::string token_suffix_;   // The first line of the bootstrap file.
   Address addition_endpoint_;  // Of the single peer that has been asked to add this member.
   size_t running_peer_count_ = 0;

@@ -77,7 +77,8 @@ class StartPolicy {
       return {kWait, "its log precedes a restore, so it joins once the others have a quorum",
               log_.has_majority};
     const bool is_any_running = std::ranges::any_of(members_, &EtcdMemberObservation::is_running);
-    if (!IsMajority([](const EtcdMemberReport& report) { return report.has_log; })) {
+    if (!IsMajority([](const EtcdMemberReport& report) { return report.has_log; }) ||
+        (!is_any_running && !CanBestMemberReachQuorum())) {
       // Without any metadata, an empty cluster would only exclude the log of a member that returns.
       if (observation_.is_loss_accepted && !is_any_running && FindBestMember() == own_index_ &&
           (own_.has_log || log_.id != 0 || observation_.has_metadata))
@@ -140,6 +141,19 @@ class StartPolicy {
                         member.report.has_value());
     };
     return std::ranges::max_element(members_, {}, rank) - members_.begin();
+  }
+
+  // A directory that has missed an accepted loss has the same log id, but its member has been removed, and is
+  // added again only by a quorum. Requires that no member is running.
+  bool CanBestMemberReachQuorum() const {
+    const EtcdMemberReport best = members_[FindBestMember()].report.value_or(own_);
+    const std::vector<uint64_t>& ids = best.cluster_member_ids;
+    const size_t count = std::ranges::count_if(members_, [&](const EtcdMemberObservation& member) {
+      if (!member.report) return false;
+      return member.report->has_log ? std::ranges::count(ids, member.report->member_id) != 0
+                                    : member.report->has_pending_addition;
+    });
+    return ids.empty() || 2 * count > ids.size();
   }
 
   // Returns why an absent member may hold the only copy of an acknowledged entry, or an empty string.

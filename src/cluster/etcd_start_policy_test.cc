@@ -1,6 +1,5 @@
 #include "cluster/etcd_start_policy.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace fairfs {
@@ -80,15 +79,27 @@ TEST(EtcdStartPolicyTest, AcceptedLossStartsTheBestLogThatIsPresent) {
   EXPECT_EQ(Decide({MakeEmpty(), MakeEmpty(), MakeEmpty()}, {50}, true), kStartAlone);
 }
 
-// HANG86: the survivor's cluster has no member id from before the accepted loss, so it reaches no quorum.
-TEST(EtcdStartPolicyTest, KnownIssueLogFromBeforeAnAcceptedLossCountsTowardsTheMajority) {
-  const Member survivor = MakeOriginal((uint64_t{1} << kRestartIndexShift) + 5);
-  const uint64_t last_index = survivor.report->position.index;
-  EtcdStartAction action =
-      Decide({survivor, {}, MakeOriginal(50)}, {last_index, 0}, /*is_loss_accepted=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(action, kStartAlone), "kStartAlone");
-  action = Decide({survivor, MakeCopy(50), MakeCopy(50)}, {last_index, 0, 0});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(action, kWaitInDoubt), "kWaitInDoubt");
+Member AssignIds(Member member, uint64_t id, std::vector<uint64_t> cluster_ids) {
+  member.report->member_id = id;
+  member.report->cluster_member_ids = std::move(cluster_ids);
+  return member;
+}
+
+TEST(EtcdStartPolicyTest, RemovedMemberDoesNotCountTowardsAQuorum) {
+  constexpr uint64_t kLastIndex = (uint64_t{1} << kRestartIndexShift) + 5;
+  const Member survivor = AssignIds(MakeOriginal(kLastIndex), 1, {1, 4});
+  const Member removed = AssignIds(MakeOriginal(50), 3, {1, 2, 3});
+  EXPECT_EQ(Decide({survivor, {}, removed}, {kLastIndex, 50}), kWaitInDoubt);
+  EXPECT_EQ(Decide({survivor, {}, removed}, {kLastIndex, 0}, /*is_loss_accepted=*/true), kStartAlone);
+  EXPECT_EQ(Decide({survivor, AssignIds(MakeCopy(50), 2, {1, 2, 3}), removed}, {kLastIndex, 0, 0}),
+            kWaitInDoubt);
+
+  Member joining = MakeEmpty();
+  joining.report->has_pending_addition = true;
+  EXPECT_EQ(Decide({survivor, joining, removed}, {kLastIndex}), kStart);
+  EXPECT_EQ(Decide({survivor, AssignIds(MakeOriginal(kLastIndex), 4, {1, 4}), removed}, {kLastIndex}),
+            kStart);
+  EXPECT_EQ(Decide({AssignIds(survivor, 1, {1}), MakeEmpty(), removed}, {kLastIndex}), kStart);
 }
 
 TEST(EtcdStartPolicyTest, EmptyMembersFormNoClusterWithoutAnyMetadata) {

@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <fstream>
 #include <map>
+#include <set>
 #include <sstream>
 
 #include "common/checksum.h"
@@ -23,9 +24,14 @@ constexpr uint64_t kMaxRecordSize = 10 * kMiB;  // etcd's own limit.
 constexpr uint64_t kMaxFileSize = kGiB;         // etcd starts the next file at 64 MB.
 constexpr uint64_t kSectorSize = 512;
 
+// A change of the membership is a Raft entry.
+using MembershipChanges = std::map<uint64_t, etcdserverpb::RaftMembershipChange>;  // By Raft index.
+
 struct WalFile {
   EtcdWalSummary summary;
   etcdserverpb::RaftState state;
+  MembershipChanges membership_changes;
+  uint64_t min_raft_index = UINT64_MAX;
   uint64_t last_raft_index = 0;  // Zero if the file has no entry.
   uint64_t intact_size = 0;      // Excludes a torn tail.
   uint32_t checksum = 0;         // At `intact_size`.
@@ -86,6 +92,11 @@ Result<WalFile> ParseFile(std::istream& input, std::string_view cluster_name) {
     } else if (record.type() == WalRecord::ENTRY && entry.ParseFromString(record.data())) {
       heads.erase(heads.lower_bound(entry.index()), heads.end());  // A new Raft leader has replaced them.
       heads[entry.index()] = FindAppendedHead(entry, head_key);
+      MembershipChanges& changes = file.membership_changes;
+      changes.erase(changes.lower_bound(entry.index()), changes.end());
+      if (entry.type() == 1 && !changes[entry.index()].ParseFromString(entry.data()))
+        changes.erase(entry.index());
+      file.min_raft_index = std::min(file.min_raft_index, entry.index());
       file.last_raft_index = entry.index();
     } else if (record.type() == WalRecord::STATE && !file.state.ParseFromString(record.data())) {
       return MakeError(ErrorCode::kCorrupt, "the record at offset {} is no Raft state", offset);
@@ -96,6 +107,24 @@ Result<WalFile> ParseFile(std::istream& input, std::string_view cluster_name) {
   for (const auto& [raft_index, head] : heads) {
     if (head.index > summary.position.index) summary.position = head;
   }
+  return file;
+}
+
+std::vector<std::string> ListSortedFiles(const std::string& directory, std::string_view extension) {
+  std::vector<std::string> paths;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+    if (entry.path().extension() == extension) paths.push_back(entry.path());
+  }
+  std::ranges::sort(paths);
+  return paths;
+}
+
+Result<WalFile> ReadFile(const std::string& path, std::string_view cluster_name) {
+  std::ifstream input(path, std::ios::binary);
+  if (!input) return MakeSystemError(errno, "cannot open " + path);
+  Result<WalFile> file = ParseFile(input, cluster_name);
+  if (!file) return MakeError(ErrorCode::kCorrupt, "{}: {}", path, file.error().message);
   return file;
 }
 
@@ -142,26 +171,47 @@ Result<EtcdWalSummary> ParseEtcdWalFile(std::istream& input, std::string_view cl
 }
 
 std::vector<std::string> ListEtcdWalFiles(const std::string& directory) {
-  std::vector<std::string> paths;
-  std::error_code error;
-  for (const auto& entry : std::filesystem::directory_iterator(directory + "/member/wal", error)) {
-    if (entry.path().extension() == ".wal") paths.push_back(entry.path());
-  }
-  std::ranges::sort(paths);
-  return paths;
+  return ListSortedFiles(directory + "/member/wal", ".wal");
 }
 
 Result<EtcdWalSummary> ReadEtcdWal(const std::string& directory, std::string_view cluster_name) {
   Result<EtcdWalSummary> summary = MakeError(ErrorCode::kNotFound, "{} holds no log", directory);
   const std::vector<std::string> paths = ListEtcdWalFiles(directory);
   for (auto path = paths.rbegin(); path != paths.rend(); ++path) {
-    std::ifstream input(*path, std::ios::binary);
-    if (!input) return MakeSystemError(errno, "cannot open " + *path);
-    summary = ParseEtcdWalFile(input, cluster_name);
-    if (!summary) return MakeError(ErrorCode::kCorrupt, "{}: {}", *path, summary.error().message);
+    const Result<WalFile> file = ReadFile(*path, cluster_name);
+    if (!file) return ForwardError(file);
+    summary = file->summary;
     if (summary->position.index != 0) break;
   }
   return summary;
+}
+
+Result<std::vector<uint64_t>> ReadEtcdMemberIds(const std::string& directory) {
+  etcdserverpb::SnapshotFile snapshot;
+  if (const auto paths = ListSortedFiles(directory + "/member/snap", ".snap"); !paths.empty()) {
+    std::ifstream input(paths.back(), std::ios::binary);
+    if (!snapshot.ParseFromIstream(&input))
+      return MakeError(ErrorCode::kCorrupt, "{} is no snapshot", paths.back());
+  }
+  const etcdserverpb::SnapshotFile::Metadata& metadata = snapshot.snapshot().metadata();
+  MembershipChanges changes;
+  uint64_t min_index = UINT64_MAX;  // A later file replaces the entries from its lowest index on.
+  const std::vector<std::string> paths = ListEtcdWalFiles(directory);
+  for (auto path = paths.rbegin(); path != paths.rend() && min_index > metadata.index() + 1; ++path) {
+    const Result<WalFile> file = ReadFile(*path, /*cluster_name=*/"");
+    if (!file) return ForwardError(file);
+    for (const auto& [index, change] : file->membership_changes) {
+      if (index > metadata.index() && index < min_index) changes[index] = change;
+    }
+    min_index = std::min(min_index, file->min_raft_index);
+  }
+  std::set<uint64_t> ids(metadata.membership().member_ids().begin(),
+                         metadata.membership().member_ids().end());
+  for (const auto& [index, change] : changes) {
+    if (change.type() == 0) ids.insert(change.member_id());
+    if (change.type() == 1) ids.erase(change.member_id());
+  }
+  return std::vector(ids.begin(), ids.end());
 }
 
 Result<void> CommitEtcdWal(const std::string& directory, std::string_view cluster_name) {

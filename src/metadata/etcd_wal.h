@@ -24,6 +24,9 @@ std::vector<std::string> ListEtcdWalFiles(const std::string& directory);
 // Summarizes the whole log in `directory`. Returns kNotFound if there is none.
 Result<EtcdWalSummary> ReadEtcdWal(const std::string& directory, std::string_view cluster_name);
 
+// Returns the sorted ids of the members of the cluster, as of the last entry of the log in `directory`.
+Result<std::vector<uint64_t>> ReadEtcdMemberIds(const std::string& directory);
+
 // Marks every entry of the log in `directory` as committed, which must precede --force-new-cluster. That
 // option drops the entries above the recorded commit index, although the member's database may hold their
 // effects. Members that join later replay the log, so their databases would differ from it forever.

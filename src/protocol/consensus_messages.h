@@ -47,6 +47,9 @@ struct EtcdMemberReport {
   LogMark position;          // The latest entry in that log.
   bool is_in_doubt = false;  // It cannot start until another daemon returns or a loss is accepted.
   std::string reason;        // Why it waits.
+  uint64_t member_id = 0;
+  std::vector<uint64_t> cluster_member_ids;  // According to its log. Empty if unknown.
+  bool has_pending_addition = false;         // It has asked a single member to add it, and has no log yet.
 };
 
 // What the disks of running storage servers know of the log; see WitnessLogRecord.

@@ -354,6 +354,29 @@ def test_hosts_whose_loss_was_accepted_wait_and_join_the_survivor(start_cluster:
     assert cluster.run("ls", "/").stdout.split() == ["new", "old"]
 
 
+@pytest.mark.parametrize("has_snapshot", [False, True])
+def test_second_loss_is_accepted_beside_a_host_that_missed_the_first(
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, has_snapshot: bool
+) -> None:
+    if has_snapshot:  # The log then no longer names the members.
+        wrap_etcd(tmp_path, monkeypatch, 'exec $ETCD "$@" --snapshot-count=5')
+    cluster = start_cluster("--servers", 2)
+    put_file(cluster, "old")
+    time.sleep(6)  # The metadata servers flush their directories every 5 s.
+    cluster.control("down")
+    control_daemons(cluster, "restart", etcd=[0], metadata=[0], server=[0, 1])
+    wait_until(lambda: ACCEPT_COMMAND in list_problems(cluster))
+    cluster.run("metadata", "accept-loss")
+    control_daemons(cluster, "restart", etcd=[1], metadata=[1])
+    wait_until(lambda: len(list_member_ids(cluster, 0)) == 2)
+    cluster.run("mkdir", "/new")
+    cluster.control("down")
+    control_daemons(cluster, "restart", etcd=[0, 2], metadata=[0, 2], server=[0, 1])
+    wait_until(lambda: ACCEPT_COMMAND in list_problems(cluster))
+    cluster.run("metadata", "accept-loss")
+    assert cluster.run("ls", "/").stdout.split() == ["new", "old"]
+
+
 def test_power_loss_with_a_dead_host_needs_no_storage_server(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--servers", 2)
     cluster.run("mkdir", "/directory")
