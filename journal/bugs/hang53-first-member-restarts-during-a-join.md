@@ -14,3 +14,6 @@ Suspected by a model developer in [HANG49](hang49-launcher-killed-after-addition
 
 If no other member with a log is up, the first member waits as after any restart without a majority, and `status` asks for `accept-loss` again.
 `test_only_member_restarts_before_another_has_joined` is the expected failure for that. No fix was tried.
+
+Rejected, on paper: the launcher [knows](hang86-old-log-counts-towards-the-majority.md) when its log is a cluster of one, and could start. But a disk image from that time looks the same after the others have joined,
+so one rollback beside two stopped hosts would lose every later change without an operator's consent.

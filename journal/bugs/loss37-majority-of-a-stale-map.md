@@ -41,3 +41,7 @@ and another one then hold the same lock (`KnownIssueClientReliesOnRunningServers
 The client sees what it sees in `LockedWriteNeedsNoLeaderInALongOutage`, where it must go on. The leader sees servers and a client that are lost for good, whose lock must end.
 
 **Failed attempts.** Requiring a whole group from the start of an outage failed five tests, among them `RestartedStorageServerDoesNotHideAnOutage`.
+
+**Two ways to make it a wait,** both on paper. A client with locks could stop after 60 s unless every storage server answers. But metadata hosts are usually storage hosts too, so every locked writer, such as HDF5, would stall in an ordinary long outage.
+Or the leader could keep the locks of all sessions that were silent when a whole group was given up. That needs a command to evict a client, or a dead client's locks would stay for good; it is the better way once there is one.
+The cut-off client's writes reach only the copies that were given up, so they cannot damage the next holder's data.

@@ -8,3 +8,4 @@
   Refusing the command while that many storage servers are down would leave a cluster that has lost two of three hosts with no recovery.
 - **Rejected, on paper.** Waiting for a majority of all storage servers narrows the case in a large cluster, but not in this one, and widens [HANG77](hang77-start-needs-storage-servers.md).
 - **Test.** `test_hosts_whose_loss_was_accepted_acknowledge_no_change`, expected to fail.
+- **A new log id at `accept-loss` does not help.** It would be stored only on hosts that are down in this case, so the old hosts still get the same bytes and messages.

@@ -17,3 +17,5 @@
   share it, and moving it would break their constraint. `MoveTest.KnownIssueOverwriteOnFullServersGetsNoSpace` shows that, and is expected to fail.
 - **Failed attempt, undone.** The controller moved such a group to any disk with space. The overwrites then succeeded, but eight files that shared the group had copies outside their `servers` a minute later.
   The leader has no index from a group to its files, so it cannot limit that move to groups whose files were all widened.
+- **What a fix needs.** A file's written units must move to another group by themselves: freeze the object, copy it with its holes, commit the layout, and empty the old object before any write, because a sealed object still serves reads.
+  Widening a group's list to the intersection of its files' lists would help only if all of them were widened. Until then the error agrees with the manual, by which `layout set` applies to future segments.
