@@ -36,14 +36,15 @@ constexpr Ramp kLevelRamp{0.8, 0.95};
 // A job with less than this part of its own share is never suspended.
 constexpr double kMinSuspendedShare = 0.8;
 
-// A job that sends requests at its own pace gains nothing from idle disks. So a job is first protected for
-// only kTrialFraction of a period, and stays protected only while that makes it kMinSpeedup times as fast.
+// A job that sends requests at its own pace gains nothing from idle disks. So a job first has a trial, with
+// kTrialFraction of each period. Its maximum claim then grows with its speedup. The trial fails below that ramp,
+// because the job has 80% of its attainable rate without protection.
 constexpr double kTrialFraction = 0.25;
 constexpr double kMinTrialSeconds = 0.08;
-constexpr double kMinSpeedup = 1.25;
-constexpr Duration kTrialInterval = 3s;
-// A job that has gained for this long may only have paused, as between two files. It gets a new trial at
-// once.
+constexpr Ramp kSpeedupRamp{1.25, 1.6};
+// A trial can fail by chance, as when the job pauses between two files. So the delay before the next one starts
+// at zero, and doubles with each failure until the job has been protected for kEstablishedSeconds.
+constexpr Duration kMaxTrialDelay = 8 * kPeriod;
 constexpr double kEstablishedSeconds = 0.45;
 
 // A level is a cost for each unit of weight.
@@ -116,17 +117,18 @@ void CoscheduledJob::ApplyCounters(const JobUsage& usage, Duration round_time, T
   add_round(protected_service_, usage.protected_cost_per_s, usage.protected_disk_count);
   add_round(unprotected_service_, usage.cost_per_s - usage.protected_cost_per_s,
             disk_count_ - usage.protected_disk_count);
-  if (HasPassedTrial() && protected_service_.cost * unprotected_service_.disk_seconds <=
-                              kMinSpeedup * unprotected_service_.cost * protected_service_.disk_seconds) {
-    if (protected_service_.disk_seconds < kEstablishedSeconds * disk_count_)
-      next_trial_time_ = now + kTrialInterval;
+  if (protected_service_.disk_seconds >= kEstablishedSeconds * disk_count_) trial_delay_ = {};
+  if (const std::optional<double> speedup = GetSpeedup(); speedup && *speedup <= kSpeedupRamp.low) {
     protected_service_ = {};
+    next_trial_time_ = now + trial_delay_;
+    trial_delay_ = std::min(2 * trial_delay_ + kPeriod, kMaxTrialDelay);
   }
 }
 
-// ApplyCounters discards the sums of a trial that has failed.
-bool CoscheduledJob::HasPassedTrial() const {
-  return protected_service_.disk_seconds >= kMinTrialSeconds * disk_count_;
+std::optional<double> CoscheduledJob::GetSpeedup() const {
+  if (protected_service_.disk_seconds < kMinTrialSeconds * disk_count_) return std::nullopt;
+  return protected_service_.cost / protected_service_.disk_seconds * unprotected_service_.disk_seconds /
+         (unprotected_service_.cost + 1);
 }
 
 bool CoscheduledJob::IsSuspended(WallTime now) const { return Coscheduler::GetPhase(now) < suspension_end_; }
@@ -172,13 +174,11 @@ std::vector<Coscheduler::Claim> Coscheduler::ComputeClaims(const std::vector<Com
     const double share_ratio = GetLevel(competitor) / mean_level;
     const double shortfall =
         std::max(heavier_shortfall, kShareRamp.GetShortfall(share_ratio)) * GetLimitShortfall(competitor);
-    claim.share_fraction *= shortfall;
-    if (competitor.job->HasPassedTrial()) {
-      heavier_shortfall = std::max(heavier_shortfall, shortfall);
-    } else {
-      claim.share_fraction = std::min(claim.share_fraction, kTrialFraction);
-      claim.reserved_fraction = std::min(claim.reserved_fraction, kTrialFraction);
-    }
+    const std::optional<double> speedup = competitor.job->GetSpeedup();
+    if (speedup) heavier_shortfall = std::max(heavier_shortfall, shortfall);
+    const double max_fraction = std::lerp(1.0, kTrialFraction, kSpeedupRamp.GetShortfall(speedup.value_or(0)));
+    claim.share_fraction = std::min(claim.share_fraction * shortfall, max_fraction);
+    claim.reserved_fraction = std::min(claim.reserved_fraction, max_fraction);
   }
   std::erase_if(claims,
                 [](const Claim& claim) { return claim.share_fraction + claim.reserved_fraction == 0; });

@@ -41,7 +41,8 @@ class CoscheduledJob {
     double disk_seconds = 0;
   };
 
-  bool HasPassedTrial() const;
+  // Returns the job's rate while it is protected over its rate otherwise, or std::nullopt during a trial.
+  std::optional<double> GetSpeedup() const;
 
   // The plan. The job is suspended from the start of each period until `suspension_end_`, and then runs while
   // competitors are suspended for its sake until `protection_end_`.
@@ -60,6 +61,7 @@ class CoscheduledJob {
   double occupancy_ = 0;  // The part of the time in which its average disk has an incomplete request.
   ServiceSums protected_service_;
   ServiceSums unprotected_service_;
+  Duration trial_delay_{};
   TimePoint next_trial_time_ = TimePoint::min();
 };
 
