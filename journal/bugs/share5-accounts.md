@@ -36,3 +36,23 @@ while the account as a whole is under its share. In virtual time the account has
 
 **Failed attempt.** Applied to every account, the rule let 200 light jobs gain 11% from the noise of their rates. It now needs a job
 of at least 4 MiB/s whose part of the service is below its part of the weight.
+
+## A node count outweighed an account
+
+**Found by** a model evaluator. With the shipped prolog, a 500-node job in an account of weight 4 got 19%, and a 16-node job without an account 76%.
+
+**Cause.** The first fix left a job without an account at the top level, where its node count competed with the weights of whole accounts.
+
+**Fix.** The prolog puts such a job in the account `user.UID`, of weight 1 unless it is set. Node counts now divide only an account's share, and the two jobs get 80% and 20%.
+
+| Other option | Why not |
+| --- | --- |
+| Weight 1 without an account | A user gains by splitting a job, and a user's own jobs ignore their sizes |
+| One account for all such jobs | The original bug: on a site with some accounts, all other users share a weight of 1 |
+| The node count times the account's weight | An account's share would grow with its nodes, and `user.UID` jobs of weight 1 would get almost nothing |
+| A rule for `slurm.*` names in the servers | `job list` would not show what is in force, and an administrator could not opt out |
+
+**Cost.** On a site without accounts, users get equal shares whatever their node counts. One fixed account name in the prolog restores the old division.
+
+**Tests.** `test_node_counts_compete_only_within_an_account`, and `JobSettingsTest.NodeCountOfASlurmJobWithoutAnAccountDoesNotOutweighAnAccount`.
+The tester's script now expects `user.0` in place of no account.

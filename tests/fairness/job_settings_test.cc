@@ -168,6 +168,18 @@ TEST(JobSettingsTest, AccountLosesNothingToAHeavyJobOnFewDisks) {
   EXPECT_NEAR(share_fraction, 1, 0.1);
 }
 
+// The settings are those that packaging/slurm/prolog registers for jobs of 500 and 16 nodes.
+TEST(JobSettingsTest, NodeCountOfASlurmJobWithoutAnAccountDoesNotOutweighAnAccount) {
+  FairnessScenario scenario = MakeScenario(4, {MakeWriter("slurm.1.test", 500), MakeWriter("slurm.2.test", 16)});
+  scenario.jobs[0].settings.account = "climate";
+  scenario.jobs[1].settings.account = "user.1001";
+  scenario.accounts = {{"climate", 4}};
+  Simulation simulation(scenario);
+  simulation.RunFor(13s);
+  EXPECT_NEAR(simulation.GetRate(0, 3s, 13s) / (2 * kDiskRate), 0.8, 0.04);
+  EXPECT_NEAR(simulation.GetRate(1, 3s, 13s) / (2 * kDiskRate), 0.2, 0.04);
+}
+
 TEST(JobSettingsTest, AccountGainsNothingFromHundredsOfJobs) {
   FairnessScenario scenario = MakeScenario(4, {MakeWriter("single", 1)});
   for (int index = 0; index < 200; ++index)

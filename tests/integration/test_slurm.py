@@ -123,3 +123,29 @@ def test_job_is_registered_charged_and_removed(mounted_cluster, slurm_environmen
             srun.kill()
     # A job that was recently active stays listed, with the default settings.
     wait_until(lambda: list_jobs().get("slurm.1.test", ["-", "-"])[-2:] == ["-", "-"])
+
+
+def test_node_counts_compete_only_within_an_account(cluster, tmp_path):
+    (tmp_path / "slurm.conf").write_text(CONFIG.format(directory=tmp_path))
+    jobs = [
+        ("n[1-500]", 1000, {"SLURM_JOB_ACCOUNT": "climate"}),
+        ("n[501-516]", 1001, {"SLURM_JOB_ACCOUNT": "(null)"}),
+        ("n[517-520]", 1002, {}),
+    ]
+    for job_id, (node_list, uid, account_variables) in enumerate(jobs, start=1):
+        environment = {
+            "PATH": f"{BINARY.parent}:/usr/bin:/bin",
+            "FAIRFS_CONFIG": str(cluster.config_path),
+            "SLURM_CONF": str(tmp_path / "slurm.conf"),
+            "SLURM_CLUSTER_NAME": "test",
+            "SLURM_JOB_ID": str(job_id),
+            "SLURM_JOB_NODELIST": node_list,
+            "SLURM_JOB_UID": str(uid),
+        }
+        subprocess.run(REPOSITORY / "packaging/slurm/prolog", env=environment | account_variables, check=True)
+    rows = [row.split() for row in cluster.run("job", "list").stdout.splitlines() if row.startswith("slurm.")]
+    assert [(row[0], row[1], row[-1]) for row in rows] == [
+        ("slurm.1.test", "500", "climate"),
+        ("slurm.2.test", "16", "user.1001"),
+        ("slurm.3.test", "4", "user.1002"),
+    ]

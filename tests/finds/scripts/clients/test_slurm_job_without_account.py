@@ -70,4 +70,4 @@ with LocalCluster(disk_size="512MiB") as cluster:
         for line in (directory / "jobs").read_text().splitlines()
         if line.startswith("slurm.1.test")
     )
-sys.exit(report_difference("account of slurm.1.test", "climate" if IS_CONTROL else "-", row[-1]))
+sys.exit(report_difference("account of slurm.1.test", "climate" if IS_CONTROL else "user.0", row[-1]))
