@@ -37,13 +37,13 @@ constexpr Ramp kLevelRamp{0.8, 0.95};
 constexpr double kMinSuspendedShare = 0.8;
 
 // A job that sends requests at its own pace gains nothing from idle disks. So a job first has a trial, with
-// kTrialFraction of each period. Its maximum claim then grows with its speedup. The trial fails below that ramp,
-// because the job has 80% of its attainable rate without protection.
+// kTrialFraction of each period. Its maximum claim then grows with its speedup. The trial fails below that
+// ramp, because the job has 80% of its attainable rate without protection.
 constexpr double kTrialFraction = 0.25;
 constexpr double kMinTrialSeconds = 0.08;
 constexpr Ramp kSpeedupRamp{1.25, 1.6};
-// A trial can fail by chance, as when the job pauses between two files. So the delay before the next one starts
-// at zero, and doubles with each failure until the job has been protected for kEstablishedSeconds.
+// A trial can fail by chance, as when the job pauses between two files. So the delay before the next one
+// starts at zero, and doubles with each failure until the job has been protected for kEstablishedSeconds.
 constexpr Duration kMaxTrialDelay = 8 * kPeriod;
 constexpr double kEstablishedSeconds = 0.45;
 
@@ -176,7 +176,8 @@ std::vector<Coscheduler::Claim> Coscheduler::ComputeClaims(const std::vector<Com
         std::max(heavier_shortfall, kShareRamp.GetShortfall(share_ratio)) * GetLimitShortfall(competitor);
     const std::optional<double> speedup = competitor.job->GetSpeedup();
     if (speedup) heavier_shortfall = std::max(heavier_shortfall, shortfall);
-    const double max_fraction = std::lerp(1.0, kTrialFraction, kSpeedupRamp.GetShortfall(speedup.value_or(0)));
+    const double max_fraction =
+        std::lerp(1.0, kTrialFraction, kSpeedupRamp.GetShortfall(speedup.value_or(0)));
     claim.share_fraction = std::min(claim.share_fraction * shortfall, max_fraction);
     claim.reserved_fraction = std::min(claim.reserved_fraction, max_fraction);
   }

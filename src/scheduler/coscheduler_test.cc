@@ -27,14 +27,16 @@ std::vector<double> ComputeSuspendedFractions(const std::vector<JobDescription>&
   std::vector<Competitor> competitors;
   TimePoint now;
   for (const JobDescription& job : descriptions) {
-    competitors.push_back({.job = &jobs.emplace_back(), .share = job.share, .wait_seconds = job.wait_seconds});
+    competitors.push_back(
+        {.job = &jobs.emplace_back(), .share = job.share, .wait_seconds = job.wait_seconds});
     const auto cost_per_s = static_cast<float>(job.cost_per_s);
-    const JobUsage usage{.cost_per_s = cost_per_s,
-                         .bytes_per_s = cost_per_s,
-                         .disk_count = job.disk_count,
-                         .occupied_disk_count = static_cast<float>(job.occupancy * job.disk_count),
-                         .protected_disk_count = job.speedup > 0 ? static_cast<float>(job.disk_count) / 2 : 0,
-                         .protected_cost_per_s = static_cast<float>(cost_per_s * job.speedup / (1 + job.speedup))};
+    const JobUsage usage{
+        .cost_per_s = cost_per_s,
+        .bytes_per_s = cost_per_s,
+        .disk_count = job.disk_count,
+        .occupied_disk_count = static_cast<float>(job.occupancy * job.disk_count),
+        .protected_disk_count = job.speedup > 0 ? static_cast<float>(job.disk_count) / 2 : 0,
+        .protected_cost_per_s = static_cast<float>(cost_per_s * job.speedup / (1 + job.speedup))};
     for (now = {}; now < TimePoint(5s); now += kRoundTime) jobs.back().ApplyCounters(usage, kRoundTime, now);
   }
   Coscheduler::Plan(competitors, now);
@@ -70,7 +72,9 @@ TEST(CoschedulerTest, OnlyABackloggedBlockingJobBelowItsShareIsProtected) {
   EXPECT_EQ(ComputeStreamSuspension(VaryRanks(&JobDescription::cost_per_s, 8 * kStream.cost_per_s)), 0);
   EXPECT_EQ(ComputeStreamSuspension(VaryRanks(&JobDescription::wait_seconds, 0.5)), 0);
   EXPECT_EQ(ComputeStreamSuspension(VaryRanks(&JobDescription::occupancy, 0.1)), 0);
-  EXPECT_EQ(ComputeStreamSuspension(VaryRanks(&JobDescription::share, {.weight = 8, .limit_bytes_per_s = 40e6})), 0);
+  EXPECT_EQ(
+      ComputeStreamSuspension(VaryRanks(&JobDescription::share, {.weight = 8, .limit_bytes_per_s = 40e6})),
+      0);
 }
 
 TEST(CoschedulerTest, ProtectionStartsWithATrialAndNeedsASpeedup) {

@@ -170,7 +170,8 @@ TEST(JobSettingsTest, AccountLosesNothingToAHeavyJobOnFewDisks) {
 
 // The settings are those that packaging/slurm/prolog registers for jobs of 500 and 16 nodes.
 TEST(JobSettingsTest, NodeCountOfASlurmJobWithoutAnAccountDoesNotOutweighAnAccount) {
-  FairnessScenario scenario = MakeScenario(4, {MakeWriter("slurm.1.test", 500), MakeWriter("slurm.2.test", 16)});
+  FairnessScenario scenario =
+      MakeScenario(4, {MakeWriter("slurm.1.test", 500), MakeWriter("slurm.2.test", 16)});
   scenario.jobs[0].settings.account = "climate";
   scenario.jobs[1].settings.account = "user.1001";
   scenario.accounts = {{"climate", 4}};

@@ -1,0 +1,71 @@
+# Blocking jobs beside a stream
+
+## Problem
+
+At weight 8 beside a stream of weight 1, 32 blocking ranks got 45 of the 288 MiB/s that they get alone (`workloads/blocking-writers.toml`).
+Tags order appends, not flushes. A small record goes first, and then waits while the stream fills a 20 ms commit on both replicas. A backlog over
+160 KiB cannot preempt, and anticipation needs half of a disk's time, which the starved job never gets. `workload_model` hid the collective case, because it ignored barriers.
+
+The promise is 80% of the weighted share of the delivered bytes, here 71% of the total. All figures are MiB/s in virtual time on 8 reference disks, unless they say otherwise.
+
+## Remedies
+
+The first five remedies are from a prototype, `experiments/blocking-job-remedies.patch`, with one seed each. A cell has the blocking job, the stream, and the job's part of its share.
+
+| Remedy | Writers | Collective |
+| --- | --- | --- |
+| Each alone | 288, 471 | 412, 471 |
+| None | 45, 441: 0.10 | 106, 375: 0.25 |
+| Flush the job's records before serving the stream | 105, 344: 0.26 | 157, 324: 0.37 |
+| That, and end the stream's turn | 136, 305: 0.35 | 220, 256: 0.52 |
+| Both, and 128 KiB stripe units for the stream | 214, 193: 0.59 | 309, 157: 0.75 |
+| Each disk idles 1 ms for the job | 205, 122: 0.71 | 228, 224: 0.57 |
+| Fixed time slices of 100 ms on the wall clock | 245, 77: 0.86 | 357, 65: 0.95 |
+| **Suspension with feedback** (`src/scheduler/coscheduler.cc`) | 242, 83: 0.84 | 327, 102: 0.86 |
+
+Only synchronized slices keep the promise. A request needs two disks and a collective step needs all, so disks that leave the job the same time at different
+moments gain little: with clocks spread over the whole period, the final code gives 70 and 128. A spread of 10 ms gives 240 and 325, and one of 50 ms 229 and 307.
+The price is 33% of the total for the writers and 11% for the collective. Periods of 200 and 400 ms gave the same rates within 1%; the longer one spans more flushes of a nearline disk.
+
+Each disk computes the plan from the counters, so there is no coordinator. The length of a suspension is proportional to the job's shortfall between 95% and 85% of its share, so it is no longer than the promise needs.
+
+## What each rule is for
+
+| Rule | Without it | With it |
+| --- | --- | --- |
+| A length for each job, not one interval for the disk. Weights 8, 4 and a stream of 1 | 137, 116, 147 | 183, 100, 72 |
+| A writer's weight counts twice in time. The stream reads | 193, 109 | 223, 66 |
+| A failed trial is repeated soon. Two blocking jobs, 8 and 1 | 217, 116 | 244, 74 |
+| The claim grows with the speedup. 64 ranks that compute for 100 ms between writes (22, 461 with no protection) | 24, 329 at a threshold of 1.2 | 22.5, 444 |
+| A narrow job claims less | Not measured. A log writer on two disks would stall a striped checkpoint on all | |
+
+The trial exists because occupancy cannot tell a blocking job from one with a fixed arrival rate: under contention both always have a request at a disk. 2,000 arrivals a second
+now cost the stream 4% (394 to 378).
+
+## Other cases
+
+| Blocking job, others | Before | After |
+| --- | --- | --- |
+| Weights 1 and 1 | 44, 431 | 164, 225 |
+| Weights 1 and 4 | 45, 440 | 81, 377 |
+| Four streams | 46, 429 | 196, 168 |
+| With 80 small reads a second; their p99 | 37, 399; 15 ms | 173, 62; 15 ms |
+| 4 ranks | 6.5, 477 | 64, 60 |
+| 1 rank | 1.6, 483 | 17, 149 |
+| A reservation of 100 at weight 1 against 8, on 4 disks | | 105, 69 |
+| Nearline disks, writers (86 alone) | 19, 630 | 69, 128 |
+| Nearline disks, collective (281 alone) | 47, 644 | 246, 95 |
+
+## Wrong guesses
+
+- The flows' decaying sums of the counters outlive an idle period. A reader that had written its input looked far ahead, was suspended, and its p99 rose to 400 ms. The plan now has its own averages.
+- A ramp from 95% to 90% gave the writers 249, but with late timers the stream's slowest request took 2.8 s in place of 1.6 s.
+- Averages ripple by 5% within a period, so a reservation's ramp from 1.0 to 1.15 settled at exactly 1.0. It is now 1.05 to 1.25.
+
+## Open
+
+- A job that is slow alone stays under 80% of its share of the bytes, because the others keep their weighted time: 4 ranks have 0.58, and the nearline writers 0.39. Strict bytes would idle the cluster for one rank.
+- On nearline disks the stream also incurs debt in its own part of the period. Its rate swings between 0 and 640, and its slowest request takes 2.7 s from end to end.
+- A few ranks on many disks are below the occupancy threshold. Flushing their records first, which idles no disk, would suit them.
+- System jobs are never suspended, so a repair delays blocking ranks as before.
+- When all jobs start together on fresh disks, a job of small reads can be suspended once: 5 reads of 960 took 30 to 146 ms.
