@@ -163,3 +163,9 @@ no script's steps were retyped. Differences that could change a trigger were kep
 has listed its root (`is_warm`). Two were not: a pause now waits until a thread has stopped, and all daemons get their cluster file from `FAIRFS_CONFIG`.
 
 `tools/peers` keeps its classes, because they give Ceph, Gluster and fairfs one interface, and are not tests.
+
+## The first run of all scripts
+
+Each row ran once after the port, six at a time, at a load average of 50 to 100 on 32 cores, with the programs of the start of 0.4.0. No script crashed.
+Two manual scripts found open bugs, WRONG185 and HANG186. Two scripts of WRONG69 failed, and pass since its guards were deleted. `load_from_growing_file_gives_sigbus`
+had one signal, which is the open WRONG63. `listing_of_moved_directories_is_quadratic` measured a ratio of 13.8 against its limit of 5, and needs a run on an idle machine.

@@ -1,6 +1,7 @@
 """If the metadata servers restart during `metadata accept-loss`, several etcd members each form a cluster.
 
 With --one-server, only one metadata server is up during the command. --control omits the restart.
+--short makes 3 attempts instead of 12.
 """
 import random
 import shutil
@@ -59,7 +60,7 @@ def run_attempt(cluster, restart_delay_s):
 
 
 verdicts = []
-for attempt in range(2 if "--control" in sys.argv else 12):
+for attempt in range(2 if "--control" in sys.argv else 3 if "--short" in sys.argv else 12):
     with ConfiguredCluster() as cluster:
         verdicts.append(run_attempt(cluster, DOUBT_CONFIRMATION_S + random.random() / 10))
         if verdicts[-1]:
