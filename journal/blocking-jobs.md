@@ -55,6 +55,24 @@ now cost the stream 4% (394 to 378).
 | A reservation of 100 at weight 1 against 8, on 4 disks | | 105, 69 |
 | Nearline disks, writers (86 alone) | 19, 630 | 69, 128 |
 | Nearline disks, collective (281 alone) | 47, 644 | 246, 95 |
+| Flash, writers (2,157 alone) | 963, 7,949 | 2,070, 1,073 |
+| Flash, collective (4,108 alone) | 1,872, 7,949 | 3,865, 1,189 |
+| A stream with 512 MiB in flight | | 218, 97 |
+| `main-job-small`, three seeds | 423, 420, 418 | The same |
+
+Seeds 2 and 3 give the writers 240 and 242, and the collective 330 and 328.
+
+## Real processes
+
+Three alternating runs each on an idle machine of 32 cores, against commit 0e91892.
+
+| | Before | After | Part of the share | The file's minimum |
+| --- | --- | --- | --- | --- |
+| `blocking-writers` | 41, 432-433 | 204-207, 72-73 | 0.83 | 205: two runs of three |
+| `blocking-collective` | 89-90, 383-386 | 242-244, 81-82 | 0.84 | 293: **missed** |
+| `main-job-small`; read p99 | 412-417; 9.9-11.2 ms | 414-419; 10.1-10.4 ms | | 400 |
+
+The stream's slowest request took 1.4 to 1.54 s. The files' minimums follow from the rates alone in virtual time. Real ranks have a longer round trip; their rates alone were not measured here.
 
 ## Wrong guesses
 
@@ -66,6 +84,7 @@ now cost the stream 4% (394 to 378).
 
 - A job that is slow alone stays under 80% of its share of the bytes, because the others keep their weighted time: 4 ranks have 0.58, and the nearline writers 0.39. Strict bytes would idle the cluster for one rank.
 - On nearline disks the stream also incurs debt in its own part of the period. Its rate swings between 0 and 640, and its slowest request takes 2.7 s from end to end.
+- A stream with several seconds of its share in flight leaves the writers 0.78 of their share, probably because its requests reach their deadline during a suspension.
 - A few ranks on many disks are below the occupancy threshold. Flushing their records first, which idles no disk, would suit them.
 - System jobs are never suspended, so a repair delays blocking ranks as before.
 - When all jobs start together on fresh disks, a job of small reads can be suspended once: 5 reads of 960 took 30 to 146 ms.
