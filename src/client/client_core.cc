@@ -204,7 +204,17 @@ void ClientContext::HandleWriteNotice(const LeaseNotice& notice, NoticeCallback 
     entry->second->write_behind.RevokeGrants(entry->second);
     return done(false);
   }
-  WriteLease& lease = *entry->second->write_lease;
+  const std::shared_ptr<SharedFile> file = entry->second;
+  if (notice.kind == NoticeKind::kGrantAccess || notice.kind == NoticeKind::kRecallAccess) {
+    notice.kind == NoticeKind::kGrantAccess ? file->access_lease->HandleGrantNotice(notice.request_number) : file->access_lease->Revoke();
+    return done(false);
+  }
+  WriteLease& lease = *file->write_lease;
+  if (notice.purpose == DrainPurpose::kBufferedWrites) {
+    return file->write_behind.FlushBlockedWriters(file, [&lease, done = std::move(done)]() mutable {
+      lease.WaitForWrites([done = std::move(done)]() mutable { done(false); });
+    });
+  }
   if (notice.purpose == DrainPurpose::kWritableHandles) return done(lease.GetHandleCount() != 0);
   if (notice.kind == NoticeKind::kDrainWrites)
     return lease.WaitForWrites([done = std::move(done)]() mutable { done(false); });
@@ -224,6 +234,7 @@ ClientCore::~ClientCore() {
     file->log_order_reader->DiscardWaiters();
     file->settled_size->DiscardWaiters();
     file->write_lease->DiscardWaiters();
+    file->access_lease->DiscardWaiters();
     file->write_behind.DiscardWaiters();
     file->append_queue.clear();
   }

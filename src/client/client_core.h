@@ -45,6 +45,8 @@ struct WriteCondition {
   // With `may_replace_any_data`, selects locks of the file's other handles that fence this write as its
   // handle's own locks do. Their loss gives kIoError. May be null.
   LockFilter is_fencing_lock;
+  // It is the write-back of a dirty page. A recall of the AccessRights waits for it, so it needs none.
+  bool is_dirty_page = false;
 };
 
 // A write at what was just the end of the file, which may have been meant as an append.
@@ -121,6 +123,9 @@ class FileHandle {
   // See AcquireLeaseRequest for `is_optional`.
   virtual void AcquireContentsLease(LeaseEpoch epoch, bool is_optional, const CallOptions& options,
                                     Callback<LeaseGrant> done) = 0;
+  // For a holder of kContents. The right to cache pages lasts from `done` until the LeaseCache acknowledges
+  // kRecallAccess. `is_exclusive` needs a writable handle. Fails if the lease epoch ends first.
+  virtual void AcquirePageLease(bool is_exclusive, Callback<void> done) = 0;
 
   // Returns the attributes with an exact size.
   virtual void Stat(const CallOptions& options, Callback<FileAttributes> done) = 0;

@@ -115,8 +115,12 @@ LeaseTicket LeaseClient::CreateTicket() const {
 
 bool LeaseClient::IsGrantCurrent(const LeaseTicket& ticket, FileId file, NoticeKind kind,
                                  uint64_t grant_number) const {
+  return IsGrantCurrent(ticket, file, kind, grant_number, static_cast<LeaseKind>(kind));
+}
+
+bool LeaseClient::IsGrantCurrent(const LeaseTicket& ticket, FileId file, NoticeKind kind, uint64_t grant_number, LeaseKind released_kind) const {
   const bool is_released = std::ranges::any_of(recent_releases_, [&](const auto& releases) {
-    const auto release = releases.find(std::pair(file, static_cast<LeaseKind>(kind)));
+    const auto release = releases.find(std::pair(file, released_kind));
     return release != releases.end() && release->second >= grant_number;
   });
   return IsValid() && ticket.epoch == epoch_ && executor_.GetTime() - ticket.time < kTicketLifetime &&
@@ -241,11 +245,12 @@ void LeaseClient::HandleNotice(const LeaseNotice& notice) {
   };
   if (notice.purpose == DrainPurpose::kWritableHandles && !handle_close_notice_)
     return handle_write_notice_(notice, std::move(done));
-  if (notice.purpose != DrainPurpose::kWrites)
+  if (notice.purpose != DrainPurpose::kWrites && notice.purpose != DrainPurpose::kBufferedWrites)
     return handle_close_notice_ ? handle_close_notice_(notice, std::move(done)) : done(false);
   if (notice.kind == NoticeKind::kRevokeWrite || notice.kind == NoticeKind::kDrainWrites ||
-      notice.kind == NoticeKind::kRevokeBuffer)
+      notice.kind == NoticeKind::kRevokeBuffer || notice.kind == NoticeKind::kGrantAccess)
     return handle_write_notice_(notice, std::move(done));
+  if (notice.kind == NoticeKind::kRecallAccess) handle_write_notice_(notice, [](bool) {});
   cache_ != nullptr ? cache_->HandleNotice(notice, std::move(done)) : done(false);
 }
 

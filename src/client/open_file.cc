@@ -132,6 +132,10 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
         MakeDeadline(options), std::move(done));
   }
 
+  void AcquirePageLease(bool is_exclusive, Callback<void> done) override {
+    access_.file->access_lease->AcquirePages(access_.handle, is_exclusive, std::move(done));
+  }
+
   void SubmitWrite(std::span<const WriteExtent> extents, bool is_write_back, const CallOptions& options,
                    Callback<void> done, std::optional<WriteCondition> condition = std::nullopt) {
     Result<void> checked = CheckWriteAccess(extents.size());
@@ -143,33 +147,28 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
       byte_count += extent.data.size();
     }
     if (!checked) return context_.PostResult(std::move(done), checked);
-    if (byte_count != 0 && access_recorder_.MustPrepareWrite(end)) {
-      return RunPreparedWrite(
-          end, options, std::move(done),
-          [this, is_write_back, condition, copy = std::vector(extents.begin(), extents.end())](
-              const Deadline& deadline, auto tracked) {
-            StartWrite(access_, copy, deadline, TrackWrite(is_write_back, deadline, std::move(tracked)),
-                       condition);
-          });
-    }
+    const bool needs_access = byte_count != 0 && !(condition && condition->is_dirty_page);
+    const bool must_prepare = byte_count != 0 && access_recorder_.MustPrepareWrite(end);
+    const bool is_ready = !must_prepare && (!needs_access || access_.file->access_lease->MayWrite());
     WriteBehindBuffer& buffer = access_.file->write_behind;
-    if (byte_count != 0 && byte_count <= write_behind_bytes_ && !is_write_back &&
+    if (is_ready && byte_count != 0 && byte_count <= write_behind_bytes_ && !is_write_back &&
         (buffer_grant_ ? buffer_grant_->AdmitWrite() : !context_.options.needs_buffer_grants)) {
       access_.handle->RecordBufferedWrite();
       buffer.Write(access_.file, access_.handle, buffer_grant_, extents, write_behind_bytes_,
                    MakeDeadline(options), TrackOperation(std::move(done)));
-    } else if (buffer.IsEmpty()) {
+    } else if (is_ready && buffer.IsEmpty()) {
       const Deadline deadline = MakeDeadline(options);
       StartWrite(access_, extents, deadline,
                  TrackWrite(is_write_back, deadline, TrackOperation(std::move(done))), std::move(condition));
     } else {
-      RunAfterBufferedWrites(
-          options, std::move(done),
-          [this, is_write_back, condition, copy = std::vector(extents.begin(), extents.end())](
+      const auto start = [this, is_write_back, condition, copy = std::vector(extents.begin(), extents.end())](
               const Deadline& deadline, auto tracked) {
             StartWrite(access_, copy, deadline, TrackWrite(is_write_back, deadline, std::move(tracked)),
                        condition);
-          });
+          };
+      if (byte_count == 0) return RunAfterBufferedWrites(options, std::move(done), start);
+      RunPreparedWrite(end, options, std::move(done), start, needs_access);
+      if (must_prepare) return;
     }
     if (byte_count == 0) return;
     const uint64_t length = extents.back().data.size();
@@ -494,18 +493,30 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
                           });
   }
 
-  // As RunAfterBufferedWrites, but also waits until the set-id bits have been cleared.
+  // As RunAfterBufferedWrites, but also waits until the set-id bits have been cleared and, with
+  // `needs_access`, until no other client has pages.
   template <typename T, typename Start>
-  void RunPreparedWrite(uint64_t end, const CallOptions& options, Callback<T> done, Start start) {
-    RunAfterBufferedWrites(
-        options, std::move(done), [this, end, start](const Deadline& deadline, Callback<T> tracked) {
-          if (!access_recorder_.MustPrepareWrite(end)) return start(deadline, std::move(tracked));
-          PrepareWrite(end, deadline,
-                       [start, deadline, tracked = std::move(tracked)](Result<void> cleared) mutable {
-                         if (!cleared) return tracked(ForwardError(cleared));
-                         start(deadline, std::move(tracked));
-                       });
-        });
+  void RunPreparedWrite(uint64_t end, const CallOptions& options, Callback<T> done, Start start, bool needs_access = true) {
+    RunAfterBufferedWrites(options, std::move(done), [=, this](const Deadline& deadline, Callback<T> tracked) {
+      Callback<void> run = [start, deadline, tracked = std::move(tracked)](const Result<void>& prepared) mutable {
+        prepared ? start(deadline, std::move(tracked)) : tracked(ForwardError(prepared));
+      };
+      if (needs_access) run = WaitForAccessBefore(deadline, std::move(run));
+      access_recorder_.MustPrepareWrite(end) ? PrepareWrite(end, deadline, std::move(run)) : run({});
+    });
+  }
+
+  // Returns a callback that passes a success on to `done` once a write may be sent.
+  Callback<void> WaitForAccessBefore(const Deadline& deadline, Callback<void> done) {
+    return [this, deadline, done = std::move(done)](const Result<void>& prepared) mutable {
+      AccessLease& lease = *access_.file->access_lease;
+      if (!prepared || lease.MayWrite()) return done(prepared);
+      // The wait can outlast the locks under which the write began.
+      lease.WaitUntilWritable(access_.handle, deadline,
+          [handle = access_.handle, loss_count = access_.handle->lock_loss_count(), done = std::move(done)](const Result<void>& granted) mutable {
+            done(granted ? handle->CheckLocks(loss_count) : granted);
+          });
+    };
   }
 
   void SubmitRead(std::span<const ReadExtent> extents, Deadline deadline,

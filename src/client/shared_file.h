@@ -25,13 +25,15 @@ struct SharedFile {
         layouts(std::make_shared<LayoutCache>(context, segment_size)),
         sizes(std::make_shared<SizeQueryBatcher>(context, file)),
         settled_size(std::make_shared<SettledSize>(context)),
-        write_lease(std::make_shared<WriteLease>(context, file)),
+        access_lease(std::make_shared<AccessLease>(context, file)),
+        write_lease(std::make_shared<WriteLease>(context, file, access_lease)),
         log_order_reader(std::make_shared<LogOrderReader>(context, layouts, file)) {}
 
   ClientContext& context;
   const std::shared_ptr<LayoutCache> layouts;
   const std::shared_ptr<SizeQueryBatcher> sizes;
   const std::shared_ptr<SettledSize> settled_size;
+  const std::shared_ptr<AccessLease> access_lease;
   const std::shared_ptr<WriteLease> write_lease;
   const std::shared_ptr<LogOrderReader> log_order_reader;
   WriteBehindBuffer write_behind;

@@ -27,6 +27,8 @@ class WriteBehindBuffer {
              const Deadline& deadline, Callback<void> done);
   // Runs `task` once every write that has completed so far has been acknowledged or has failed.
   void Flush(const std::shared_ptr<SharedFile>& file, Task task);
+  // As Flush, but also covers the writers that are blocked now.
+  void FlushBlockedWriters(const std::shared_ptr<SharedFile>& file, Task task);
 
   uint64_t failure_count() const { return failure_count_; }
   const std::optional<Error>& last_error() const { return last_error_; }
@@ -61,8 +63,6 @@ class WriteBehindBuffer {
   bool OverlapsInFlight(const Entry& entry) const;
   void SendEntries(const std::shared_ptr<SharedFile>& file);
   void SendEntry(const std::shared_ptr<SharedFile>& file, const std::shared_ptr<Entry>& entry);
-  // As Flush, but also covers the writers that are blocked now.
-  void FlushBlockedWriters(const std::shared_ptr<SharedFile>& file, Task task);
   void HandleResult(const std::shared_ptr<SharedFile>& file, const Entry& entry, Result<void> result);
 
   uint64_t buffered_bytes_ = 0;  // With a fixed overhead for each entry.

@@ -25,6 +25,7 @@ void WriteLease::RemoveHandle(const HandleState& handle) {
   context_.leases.RemoveUser();
   if (!handles_.empty()) return;
   Revoke();
+  access_lease_->Revoke();
   if (grant_epoch_ == context_.leases.CreateTicket().epoch)
     context_.leases.Release({file_, LeaseKind::kWrite, std::exchange(grant_number_, 0)});
 }
@@ -34,6 +35,7 @@ void WriteLease::RecordGrant(const LeaseTicket& ticket, const LeaseGrant& grant)
   grant_number_ = std::exchange(grant_epoch_, ticket.epoch) == ticket.epoch
                       ? std::max(grant_number_, grant.number)
                       : grant.number;
+  if (!handles_.empty()) access_lease_->RecordGrant(ticket, grant);
   if (grant.has_write && !handles_.empty() &&
       context_.leases.IsGrantCurrent(ticket, file_, NoticeKind::kRevokeWrite, grant.number)) {
     generation_ = ticket.write_generation;

@@ -4,14 +4,14 @@
 #include <deque>
 #include <memory>
 
-#include "client/client_context.h"
+#include "client/access_lease.h"
 
 namespace fairfs {
 
 // A write is announced after it has ended, so a holder that refreshes its cache for the notice sees it.
 class WriteLease : public std::enable_shared_from_this<WriteLease> {
  public:
-  WriteLease(ClientContext& context, FileId file) : context_(context), file_(file) {}
+  WriteLease(ClientContext& context, FileId file, std::shared_ptr<AccessLease> access_lease) : context_(context), file_(file), access_lease_(std::move(access_lease)) {}
 
   // Each writable handle is added, with the grant of its open, and removed.
   void AddHandle(std::shared_ptr<HandleState> handle, const LeaseTicket& ticket, const LeaseGrant& grant);
@@ -47,6 +47,7 @@ class WriteLease : public std::enable_shared_from_this<WriteLease> {
 
   ClientContext& context_;
   const FileId file_;
+  const std::shared_ptr<AccessLease> access_lease_;  // Its right to write comes and ends with this lease.
   std::vector<std::shared_ptr<HandleState>> handles_;
   uint64_t generation_ = 0;  // The LeaseClient's write generation at the grant, or zero.
   LeaseEpoch grant_epoch_ = 0;

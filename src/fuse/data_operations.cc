@@ -384,7 +384,7 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
         std::span(changes_).subspan(first_index, count),
         WriteCondition{.may_replace_any_data = true,
                        .keeps_size = true,
-                       .is_fencing_lock = SelectLocksOfMappings(request_.mount(), handle_->id)},
+                       .is_fencing_lock = SelectLocksOfMappings(request_.mount(), handle_->id), .is_dirty_page = true},
         request_.options(),
         [self = shared_from_this(), end_index = first_index + count](const Result<void>& written) {
           written&& end_index < self->changes_.size() ? self->SendChanges(end_index) : self->Finish(written);
@@ -397,7 +397,7 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
     if (!is_only_writer_ || !are_pages_current_() || attempt_number > kMaxJoinedAttemptCount)
       return SendChanges();
     handle_->file->WriteBack(JoinExtents(changes_, getpagesize()),
-                             WriteCondition{.is_cache_current = are_pages_current_, .keeps_size = true},
+                             WriteCondition{.is_cache_current = are_pages_current_, .keeps_size = true, .is_dirty_page = true},
                              request_.options(),
                              [self = shared_from_this(), attempt_number](const Result<void>& written) {
                                if (written || written.error().code != ErrorCode::kAlreadyExists)

@@ -105,7 +105,7 @@ void BufferGrantTable::RevokeGrant(FileId file, const BufferGrantRecord& grant) 
   if (earlier != nullptr && executor_.GetTime() - earlier->notice_time < kMinNoticeInterval) return;
   revocations_[file] = {grant.client, grant.number, executor_.GetTime()};
   if (LeaseHolder* holder = holders_.FindRegistered(grant.client))
-    holders_.SendNotice(*holder, file, NoticeKind::kRevokeBuffer);
+    holders_.SendNotice(*holder, {.file = file, .kind = NoticeKind::kRevokeBuffer});
 }
 
 }  // namespace fairfs

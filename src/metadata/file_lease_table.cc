@@ -130,6 +130,7 @@ Result<OpenReply> FileLeaseTable::Execute(Operation& operation, const OpenReques
              {.grant_number = grant.number,
               .is_revoked = !grant.has_write,
               .writer_count = 1 + (previous != nullptr ? previous->writer_count : 0)});
+    grant.may_write = access_leases_.TryGrantWriting(*holder, id);
   }
   grant.has_contents =
       holder->is_caching && !HasOtherHolder(id, LeaseKind::kWrite) && !MayHaveUnknownWriter(*inode) &&
@@ -173,7 +174,7 @@ Result<LeaseGrant> FileLeaseTable::Execute(Operation& operation, const AcquireLe
              {.grant_number = ++last_grant_number_,
               .is_revoked = has_readers,
               .writer_count = writers_.CountHandles(request.file, client)});
-    return LeaseGrant{.number = last_grant_number_, .has_write = !has_readers};
+    return LeaseGrant{.number = last_grant_number_, .has_write = !has_readers, .may_write = access_leases_.TryGrantWriting(*holder, request.file)};
   }
   FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
   if (holder == nullptr || !holder->is_caching || MayHaveUnknownWriter(*inode)) return LeaseGrant();
@@ -193,6 +194,16 @@ Result<LeaseGrant> FileLeaseTable::Execute(Operation& operation, const AcquireLe
   AddLease(*holder, *inode, request.kind, {++last_grant_number_});
   return LeaseGrant{
       .number = last_grant_number_, .has_contents = true, .has_other_writers = has_other_writers};
+}
+
+Result<EmptyReply> FileLeaseTable::Execute(Operation& operation, const AcquireAccessRequest& request) {
+  const Result<HandleRecord> handle = LoadHandle(operation, request.file, request.handle);
+  if (!handle) return ForwardError(handle);
+  if (request.rights.may_write && !handle->is_writable)
+    return MakeError(ErrorCode::kInvalidArgument, "handle {} is not writable", request.handle);
+  if (LeaseHolder* holder = FindHolder(operation, request.epoch))
+    access_leases_.RequestRights(*holder, request.file, request.rights, request.number);
+  return EmptyReply();
 }
 
 Result<DrainWritesReply> FileLeaseTable::Execute(Operation& operation, const DrainWritesRequest& request) {
@@ -218,10 +229,7 @@ Result<TestLockReply> FileLeaseTable::Execute(Operation& operation, const TestLo
   }
   LeaseHolder* holder = holders_.FindRegistered(conflict->client);
   if (holder != nullptr && holder->is_caching) {
-    const uint64_t sequence = holders_.SendNotice(*holder, request.file, NoticeKind::kDrainWrites,
-                                                  /*is_crowded=*/false, DrainPurpose::kClosedLocks);
-    holder->notices.at(sequence).notice.lock = conflict->lock;
-    WaitForNotice(*holder, sequence);
+    WaitForNotice(*holder, holders_.SendNotice(*holder, {.file = request.file, .kind = NoticeKind::kDrainWrites, .purpose = DrainPurpose::kClosedLocks, .lock = conflict->lock}));
     reply.drained_holder = holder_tag;
   } else if (holder == nullptr && holders_.previous_term_barrier()->IsPending()) {
     // The next request finds the holder registered, so this tag must not be its own.
@@ -246,10 +254,8 @@ Result<EmptyReply> FileLeaseTable::Execute(Operation& operation, const CheckExec
   }
   for (LeaseHolder* holder : holders) {
     if (holder->client == operation.context.id.client) continue;
-    WaitForNotice(*holder, holders_.SendNotice(*holder, request.file, NoticeKind::kDrainWrites,
-                                               /*is_crowded=*/false,
-                                               request.is_for_execution ? DrainPurpose::kWritableHandles
-                                                                        : DrainPurpose::kExecution));
+    const DrainPurpose purpose = request.is_for_execution ? DrainPurpose::kWritableHandles : DrainPurpose::kExecution;
+    WaitForNotice(*holder, holders_.SendNotice(*holder, {.file = request.file, .kind = NoticeKind::kDrainWrites, .purpose = purpose}));
   }
   return EmptyReply();
 }
@@ -323,6 +329,15 @@ bool FileLeaseTable::MayHaveUnknownWriter(const Inode& inode) {
   return known_count < inode.writer_count;
 }
 
+bool FileLeaseTable::HasSilentWriter(FileId id) {
+  const auto file = files_.find(id);
+  if (file == files_.end()) return false;
+  uint64_t listed_count = 0;
+  for (const auto& [holder, lease] : file->second[LeaseKind::kWrite])
+    listed_count += writers_.CountHandles(id, holder->client);
+  return listed_count < file->second.writer_count;
+}
+
 bool FileLeaseTable::HasClockSteppedForward() const {
   return ReadClockOrigin(executor_) - clock_origin_ >= kMinClockStep;
 }
@@ -393,6 +408,7 @@ void FileLeaseTable::RemoveLease(LeaseHolder& holder, FileId id, LeaseKind kind)
   const auto file = files_.find(id);
   if (file == files_.end()) return;
   lease_count_ -= file->second[kind].erase(&holder);
+  access_leases_.RemoveRights(holder, id, {.may_cache_pages = kind == LeaseKind::kContents, .may_write = kind == LeaseKind::kWrite});
   const auto& leases = file->second.leases;
   if (std::ranges::none_of(leases, [&](const auto& map) { return map.contains(&holder); }))
     holder.files.erase(id);
@@ -401,7 +417,7 @@ void FileLeaseTable::RemoveLease(LeaseHolder& holder, FileId id, LeaseKind kind)
 
 void FileLeaseTable::HandleAcknowledgement(LeaseHolder& holder, const LeaseNotice& notice, bool is_retained) {
   if (notice.kind == NoticeKind::kDrainWrites) return writers_.HandleAcknowledgement(holder, notice);
-  if (notice.kind == NoticeKind::kRevokeBuffer) return;
+  if (notice.kind > NoticeKind::kRevokeWrite) return;  // It names no LeaseKind.
   const LeaseKind kind = GetLeaseKind(notice.kind);
   Lease* lease = FindLease(holder, notice.file, kind);
   if (lease == nullptr || lease->notice_sequence != notice.sequence) return;
@@ -426,6 +442,7 @@ void FileLeaseTable::HandleRemoval(LeaseHolder& holder) {
       barrier->Fail(
           {ErrorCode::kUnavailable, "the leader reaches neither a writer nor most storage servers"});
   }
+  access_leases_.RemoveHolder(holder);
   for (const FileId id : std::exchange(holder.files, {})) {
     for (const LeaseKind kind : {LeaseKind::kInode, LeaseKind::kContents, LeaseKind::kWrite})
       RemoveLease(holder, id, kind);
@@ -535,8 +552,7 @@ void FileLeaseTable::Notify(LeaseHolder& holder, FileId id, LeaseKind kind, Leas
   if (lease.notice_sequence == 0 || kind == LeaseKind::kContents) {
     LeasedFile& file = files_.at(id);
     lease.notice_sequence =
-        holders_.SendNotice(holder, id, static_cast<NoticeKind>(kind),
-                            IsCrowded(file.writer_count, file[LeaseKind::kContents].size()));
+holders_.SendNotice(holder, {.file = id, .kind = static_cast<NoticeKind>(kind), .is_crowded = IsCrowded(file.writer_count, file[LeaseKind::kContents].size())});
   }
   // A write-back may need a new segment, and its holder acknowledges only after the write-back.
   if (request_ && request_->client == holder.client && request_->sequence == 0) return;

@@ -7,6 +7,7 @@
 #include <array>
 
 #include "common/clock_origin.h"
+#include "metadata/access_lease_table.h"
 #include "metadata/buffer_grants.h"
 #include "metadata/lease_holders.h"
 #include "metadata/operation.h"
@@ -39,6 +40,7 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   Result<OpenReply> Execute(Operation& operation, const OpenRequest& request);
   Result<RemoveReply> Execute(Operation& operation, const RemoveRequest& request);
   Result<LeaseGrant> Execute(Operation& operation, const AcquireLeaseRequest& request);
+  Result<EmptyReply> Execute(Operation& operation, const AcquireAccessRequest& request);
   Result<DrainWritesReply> Execute(Operation& operation, const DrainWritesRequest& request);
   Result<TestLockReply> Execute(Operation& operation, const TestLockRequest& request);
   Result<EmptyReply> Execute(Operation& operation, const CheckExecutionRequest& request);
@@ -93,6 +95,8 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   Lease* FindLease(LeaseHolder& holder, FileId id, LeaseKind kind);
   bool HasOtherHolder(FileId id, LeaseKind kind);
   bool MayHaveUnknownWriter(const Inode& inode);
+  // Whether a writable handle belongs to a client that has not listed itself in its present registration.
+  bool HasSilentWriter(FileId id);
   bool HasClockSteppedForward() const;
   // Whether pieces of a write that nobody will announce may still become durable.
   bool MayHaveAbandonedWrites(FileTime writer_loss_time) const;
@@ -128,6 +132,7 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   LeaseHolders holders_;
   WriterTracker writers_{executor_, holders_};
   BufferGrantTable buffer_grants_{executor_, holders_};
+  AccessLeaseTable access_leases_{executor_, holders_, [this](FileId id) { return HasSilentWriter(id); }};
   Lifetime lifetime_;
 };
 

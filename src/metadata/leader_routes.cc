@@ -28,7 +28,7 @@ absl::flat_hash_map<MessageType, Leader::Route> Leader::BuildRoutes() {
 
 const Leader::Route* Leader::FindRoute(MessageType type) {
   static const auto routes =
-      BuildRoutes<AcquireLeaseRequest, DrainWritesRequest, SetBufferingRequest, LookUpRequest,
+      BuildRoutes<AcquireLeaseRequest, AcquireAccessRequest, DrainWritesRequest, SetBufferingRequest, LookUpRequest,
                   LeasedListRequest, StatRequest, MakeNodeRequest, RemoveRequest, RenameRequest, LinkRequest,
                   ReadLinkRequest, SetAttributesRequest, ListRequest, GetExtendedAttributeRequest,
                   SetExtendedAttributeRequest, ListExtendedAttributesRequest, GetLayoutPolicyRequest,

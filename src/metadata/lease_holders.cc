@@ -101,7 +101,7 @@ LeaseHolders::LeaseHolders(SpeculativeState& state, Observer& observer)
     LeaseHolder& holder = holders_[client];
     holder = {.client = client, .record = record, .is_caching = true, .poll_time = executor_.GetTime()};
     // The holder cannot poll in epoch zero, so this notice ends only with its removal.
-    AddBarrier(holder, SendNotice(holder, FileId{}, NoticeKind::kRevokeInode), previous_term_barrier_);
+    AddBarrier(holder, SendNotice(holder, {.kind = NoticeKind::kRevokeInode}), previous_term_barrier_);
   }
 }
 
@@ -210,13 +210,12 @@ bool LeaseHolders::MayLeaseInodes(const LeaseHolder& holder) const {
   return end_time == penalty_end_times_.end() || executor_.GetTime() >= end_time->second;
 }
 
-uint64_t LeaseHolders::SendNotice(LeaseHolder& holder, FileId file, NoticeKind kind, bool is_crowded,
-                                  DrainPurpose purpose) {
-  const uint64_t sequence = ++holder.last_sequence;
+uint64_t LeaseHolders::SendNotice(LeaseHolder& holder, LeaseNotice notice) {
+  const uint64_t sequence = notice.sequence = ++holder.last_sequence;
   const bool is_first = sequence == holder.received_sequence + 1 || FindOldestLeaseNotice(holder) == nullptr;
   holder.notices.emplace_hint(
       holder.notices.end(), sequence,
-      PendingNotice{{sequence, file, kind, is_crowded, purpose}, executor_.GetTime()});
+      PendingNotice{notice, executor_.GetTime()});
   if (is_first) ScheduleTimer(holder);
   return sequence;
 }

@@ -93,9 +93,8 @@ class LeaseHolders {
   // False for some time after a holder of the same user, without the cluster key, has delayed a change.
   bool MayLeaseInodes(const LeaseHolder& holder) const;
 
-  // Queues a notice and returns its sequence.
-  uint64_t SendNotice(LeaseHolder& holder, FileId file, NoticeKind kind, bool is_crowded = false,
-                      DrainPurpose purpose = DrainPurpose::kWrites);
+  // Queues `notice` and returns the sequence that it gets.
+  uint64_t SendNotice(LeaseHolder& holder, LeaseNotice notice);
   // Makes `barrier` wait for the unacknowledged notice `sequence`.
   static void AddBarrier(LeaseHolder& holder, uint64_t sequence,
                          const std::shared_ptr<NoticeBarrier>& barrier);

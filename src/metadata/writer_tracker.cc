@@ -152,7 +152,7 @@ void WriterTracker::SendNotices(FileId file, Drain& drain) {
   for (auto& [client, sent] : drain.pending_writers) {
     LeaseHolder* holder = holders_.FindRegistered(client);
     if (holder != nullptr && holder->epoch != sent.epoch)
-      sent = {holder->epoch, holders_.SendNotice(*holder, file, NoticeKind::kDrainWrites)};
+      sent = {holder->epoch, holders_.SendNotice(*holder, {.file = file, .kind = NoticeKind::kDrainWrites})};
   }
 }
 

@@ -38,6 +38,21 @@ inline constexpr size_t kLeaseKindCount = 3;
 // Identifies one registration of a holder with one leader. Zero is none.
 using LeaseEpoch = uint64_t;
 
+// A client's access lease on a file. No client may cache pages while another may write, so a page is dropped
+// and written back before another client's data is sent. The rights end with its kContents and kWrite lease
+// respectively.
+struct AccessRights {
+  bool may_cache_pages = false;
+  bool may_write = false;
+
+  bool operator==(const AccessRights&) const = default;
+  AccessRights operator|(AccessRights other) const {
+    return {may_cache_pages || other.may_cache_pages, may_write || other.may_write};
+  }
+};
+// That of a mount whose pages can become dirty.
+inline constexpr AccessRights kExclusiveAccess{.may_cache_pages = true, .may_write = true};
+
 struct LeaseGrant {
   static constexpr size_t kRequiredFieldCount = 4;
 
@@ -45,6 +60,7 @@ struct LeaseGrant {
   bool has_contents = false;
   bool has_write = false;
   bool has_other_writers = false;  // With kContents: their writes will bring notices.
+  bool may_write = false;  // See AccessRights.
 };
 
 enum class NoticeKind : uint8_t {
@@ -56,6 +72,9 @@ enum class NoticeKind : uint8_t {
   kDrainWrites,
   // The holder acknowledges at once, flushes its buffer, and releases its OpenReply::buffer_grant_number.
   kRevokeBuffer,
+  kGrantAccess,  // Answers an AcquireAccessRequest.
+  // Ends the AccessRights. The holder starts no further write, and acknowledges once it has no pages.
+  kRecallAccess,
 };
 
 // What a kDrainWrites notice waits for.
@@ -64,6 +83,7 @@ enum class DrainPurpose : uint8_t {
   kClosedLocks,  // The unlocks of the descriptors that have been closed.
   kExecution,    // The releases of such descriptors. `is_retained` says whether the file is being executed.
   kWritableHandles,  // The same. `is_retained` says whether the file is open for writing.
+  kBufferedWrites,  // As kWrites, and also those in the write-behind buffer.
 };
 
 struct LeaseNotice {
@@ -75,6 +95,7 @@ struct LeaseNotice {
   bool is_crowded = false;  // See kMinCrowdSize.
   DrainPurpose purpose = DrainPurpose::kWrites;
   std::optional<FileLock> lock;  // With kClosedLocks: only the unlocks of its owner count.
+  uint64_t request_number = 0;  // With kGrantAccess.
 };
 
 struct NoticeAcknowledgement {
@@ -135,6 +156,18 @@ struct AcquireLeaseRequest {
   // With kWrite: those that the client has of the file, up to kMaxAnnouncedHandleCount.
   std::vector<HandleId> writable_handles;
   bool is_optional = false;  // With kContents: not granted if that would leave the file crowded.
+};
+
+// The leader replies at once, and sends kGrantAccess when it has recalled the conflicting rights.
+struct AcquireAccessRequest {
+  FAIRFS_METADATA_REQUEST(579, EmptyReply, false);
+
+  RequestContext context;
+  FileId file;
+  HandleId handle = 0;
+  LeaseEpoch epoch = 0;  // With an unknown epoch nothing is granted.
+  AccessRights rights;
+  uint64_t number = 0;  // Increases with each request of the client.
 };
 
 struct DrainWritesReply {

@@ -1,0 +1,69 @@
+// Which clients may cache pages of each file, and which may send writes to it. Exists for one term.
+//
+// The two rights exclude each other between clients. Requests are served in order: the first one recalls the
+// conflicting rights and then gets its grant. Grants and recalls are both notices, so they arrive in order.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <functional>
+#include <list>
+
+#include "metadata/lease_holders.h"
+
+namespace fairfs {
+
+class AccessLeaseTable {
+ public:
+  // `has_silent_writer` returns whether a client has the file open for writing but no registration.
+  AccessLeaseTable(Executor& executor, LeaseHolders& holders, std::function<bool(FileId)> has_silent_writer);
+
+  // The grant repeats `request_number`. A later request of the holder replaces its waiting one.
+  void RequestRights(LeaseHolder& holder, FileId file, AccessRights rights, uint64_t request_number);
+  // Grants the right to write without a notice, unless that needs a recall or overtakes a request.
+  bool TryGrantWriting(LeaseHolder& holder, FileId file);
+  // The holder no longer uses `rights`.
+  void RemoveRights(const LeaseHolder& holder, FileId file, AccessRights rights);
+  void RemoveHolder(const LeaseHolder& holder);
+
+ private:
+  struct Lease {
+    LeaseHolder* holder = nullptr;
+    AccessRights rights;
+    std::shared_ptr<NoticeBarrier> recall;  // Null unless it is being recalled.
+  };
+
+  struct Request {
+    LeaseHolder* holder = nullptr;
+    AccessRights rights;
+    uint64_t number = 0;
+  };
+
+  struct LeasedFile {
+    absl::btree_map<ClientId, Lease> leases;
+    size_t page_lease_count = 0;  // Spares each write of a file with thousands of writers a scan.
+    std::list<Request> requests;
+  };
+
+  void SetRights(LeasedFile& file, Lease& lease, AccessRights rights);
+  void AddRights(FileId id, LeaseHolder& holder, AccessRights rights);
+  void EraseLease(FileId id, ClientId client);
+  // Returns whether `request` has to wait for a recall.
+  bool RecallConflicts(FileId id, LeasedFile& file, const Request& request);
+  void Recall(FileId id, Lease& lease);
+  void ServeRequests(FileId id);
+  // The callers of the other methods may be iterating over notices or holders.
+  void ScheduleRequests(FileId id);
+
+  Executor& executor_;
+  LeaseHolders& holders_;
+  const std::function<bool(FileId)> has_silent_writer_;
+  absl::btree_map<FileId, LeasedFile> files_;
+  absl::btree_set<std::pair<ClientId, FileId>> files_by_client_;  // With a lease or a request.
+  absl::btree_set<FileId> scheduled_files_;
+  absl::btree_set<FileId> delayed_files_;  // Their requests wait for something that sends no event.
+  Lifetime lifetime_;
+};
+
+}  // namespace fairfs
