@@ -210,7 +210,6 @@ void GetAttributes(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info* info
 // The kernel applies this reply whatever has happened since the request, and no caller sees it.
 void ReplyChangedAttributes(const KernelRequest& request, FileId file, bool is_truncation,
                             const Result<FileAttributes>& attributes) {
-  Task reply = [request, file, is_truncation, attributes] {
     if (is_truncation) request.mount().read_cache.EndTruncation(file);
     const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(file);
     if (!attributes) {
@@ -226,9 +225,6 @@ void ReplyChangedAttributes(const KernelRequest& request, FileId file, bool is_t
     // The agent's own change counts only when its call has returned.
     if (!IsFromAgent(request)) request.mount().files.Find(file)->permissions->is_applied = true;
     send(kernel->AdjustAttributes(request.GetThreadId(), *attributes, is_truncation));
-  };
-  const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(file);
-  kernel&& attributes ? kernel->WaitForProbes(std::move(reply)) : reply();
 }
 
 // Times outside the years 1678 to 2262 are clamped, as on other file systems.
@@ -349,7 +345,7 @@ void Truncate(const KernelRequest& request, FileId file, const struct stat& valu
   request.mount().read_cache.BeginTruncation(file);
   const std::shared_ptr<KernelFile> first_kernel = request.mount().files.FindKernelFile(file);
   auto done = [request, file, size, values, fields, first_kernel,
-               refresh_count = first_kernel ? first_kernel->refresh_count()
+               event_count = first_kernel ? first_kernel->event_count()
                                             : 0](const Result<FileAttributes>& attributes) {
     if (!attributes) return ReplyChangedAttributes(request, file, /*is_truncation=*/true, attributes);
     if (size == 0) request.mount().files.TakeUnreportedError(file);  // The lost data would be gone too.
@@ -358,11 +354,7 @@ void Truncate(const KernelRequest& request, FileId file, const struct stat& valu
     };
     const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(file);
     if (!kernel) return change();
-    kernel->WaitForProbes(
-        [request, kernel, first_kernel, refresh_count, size, change = std::move(change)]() mutable {
-          kernel->EndTruncation(kernel != first_kernel || kernel->refresh_count() != refresh_count, size,
-                                request.options(), std::move(change));
-        });
+    kernel->EndTruncation(kernel != first_kernel || kernel->event_count() != event_count, size, request.options(), std::move(change));
   };
   TruncateUnderOwnerLocks(request, file, handle, size, std::move(done));
 }

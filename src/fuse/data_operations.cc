@@ -135,7 +135,7 @@ void WriteMappedRange(const KernelRequest& request, const MappedRange& range, co
               });
         });
   };
-  kernel->BypassPages(range.file_offset, range.length, write, std::move(done));
+  kernel->BypassPages({range.file_offset, range.file_offset + range.length}, write, std::move(done));
 }
 
 // Answers an io_uring read whose buffer may be in `ranges`. Pinned pages are dirty, so they are still in
@@ -163,8 +163,8 @@ class RingReadReply : public std::enable_shared_from_this<RingReadReply> {
       const std::shared_ptr<KernelFile> kernel = request_.mount().files.FindKernelFile(FileId{range.inode});
       if (!kernel) continue;
       const ByteRange bytes{range.file_offset, range.file_offset + range.length};
-      if (kernel->MayHaveDroppedPages(pin_time_, bytes)) return Refuse();
-      for (const ByteRange& clean : kernel->ListWriteBacksSince(dirty_time_, bytes)) {
+      if (kernel->pages().MayHaveDroppedPages(pin_time_, bytes)) return Refuse();
+      for (const ByteRange& clean : kernel->pages().ListWriteBacksSince(dirty_time_, bytes)) {
         uint64_t& length = clean_lengths[range.address + (clean.begin - bytes.begin)];
         length = std::max(length, clean.end - clean.begin);
       }
@@ -298,8 +298,11 @@ void Read(fuse_req_t raw_request, fuse_ino_t, size_t size, off_t offset, fuse_fi
   if (RefuseRingRequest(request, handle, info->flags)) return;
   const auto serve = [=, &handle, info = *info](const KernelRequest& self) {
     WaitForClosedLostLocks(self, handle, [=, &handle] {
-      handle.kernel.lock()->WriteBackRange(
-          handle, offset, size, [=, &handle] { ServeDirectRead(self, handle, offset, size, info); });
+      Task read = [=, &handle] { ServeDirectRead(self, handle, offset, size, info); };
+      const std::shared_ptr<KernelFile> kernel = handle.kernel.lock();
+      // Otherwise the kernel has written the stores to the range back.
+      const bool may_have_stores = !self.mount().agent.traits().syncs_pages_for_direct_io && !handle.uses_generic_io && kernel->FindMappableHandle();
+      may_have_stores ? kernel->DropPages({uint64_t(offset), offset + size}, std::move(read)) : read();
     });
   };
   WaitForOwnClosedLocks(request, handle.id, SelectLocksOfReader(request.GetThreadId(), info->lock_owner),
@@ -336,21 +339,20 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
         offset_(offset),
         data_(std::move(data)),
         changes_(kernel_->BeginWriteBack(offset_, data_.view())),
-        are_pages_current_(kernel_->WatchPages(offset_, data_.size())) {}
+        are_pages_current_(kernel_->WatchPages()) {}
 
   void Start() {
     WaitForOwnClosedLocks(request_, handle_->id, SelectLocksOfMappings(request_.mount(), handle_->id),
-                          request_.MakeContinuation<void>([self = shared_from_this()](const KernelRequest&) {
-                            self->VerifyMappingLocks(&WriteBack::SelectChanges);
-                          }));
+                          [self = shared_from_this()](const Result<void>& released) {
+                            released ? self->VerifyMappingLocks(&WriteBack::SelectChanges) : self->Reply(released);
+                          });
   }
 
  private:
   void VerifyMappingLocks(void (WriteBack::*send)()) {
     handle_->file->VerifyOwnerLocks(
         SelectLocksOfMappings(request_.mount(), handle_->id), /*adopts_locks=*/false, request_.options(),
-        request_.MakeContinuation<void>(
-            [self = shared_from_this(), send](const KernelRequest&) { self->VerifyOpenerLocks(send); }));
+        [self = shared_from_this(), send](const Result<void>& verified) { verified ? self->VerifyOpenerLocks(send) : self->Reply(verified); });
   }
 
   // The kernel does not say who has made the stores, so they count as those of the descriptor's opener.
@@ -369,13 +371,7 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
   void SelectChanges() {
     const bool has_many_runs =
         changes_.size() > kMaxRunsPerPage * DivideRoundingUp(data_.size(), size_t(getpagesize()));
-    if (!are_pages_current_ || (!has_many_runs && !SplitsWord(changes_))) return SendChanges();
-    request_.mount().metadata.LookUp(
-        GetDaemonCaller(), handle_->id, "", [self = shared_from_this()](const Result<FileAttributes>&) {
-          self->is_only_writer_ =
-              !self->kernel_->IsShared() || self->request_.mount().files.IsOnlyWriter(self->handle_->id);
-          self->SendJoinedChanges(/*attempt_number=*/1);
-        });
+    are_pages_current_ && (has_many_runs || SplitsWord(changes_)) ? SendJoinedChanges(/*attempt_number=*/1) : SendChanges();
   }
 
   void SendChanges(size_t first_index = 0) {
@@ -391,10 +387,10 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
         });
   }
 
-  // Another client that opens the file for writing sends a notice, or waits until the lease has ended. The
-  // storage servers refuse the unchanged bytes if they arrive after a write of that client.
+  // The storage servers refuse the unchanged bytes if they arrive after the lease has ended and another client
+  // has written.
   void SendJoinedChanges(uint32_t attempt_number) {
-    if (!is_only_writer_ || !are_pages_current_() || attempt_number > kMaxJoinedAttemptCount)
+    if (!are_pages_current_() || attempt_number > kMaxJoinedAttemptCount)
       return SendChanges();
     handle_->file->WriteBack(JoinExtents(changes_, getpagesize()),
                              WriteCondition{.is_cache_current = are_pages_current_, .keeps_size = true, .is_dirty_page = true},
@@ -421,17 +417,17 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
 
   void Finish(const Result<void>& written) {
     if (!written && SwitchToHandleWithoutLostLock()) return VerifyMappingLocks(&WriteBack::SendAllChanges);
-    if (!written) return request_.ReplyError(ConvertToErrno(written.error().code));
-    kernel_->original_pages().RecordWriteBack(offset_, data_.view());
-    RecordWrite(request_.mount(), handle_);
-    if (MountFile* file = request_.mount().files.Find(handle_->id)) file->last_write_back_handle = handle_;
-    // Two mounts that invalidate dirty pages for each other would wait forever for their announcements.
-    const auto reply = std::make_shared<Task>(
-        [request = request_, size = data_.size()] { fuse_reply_write(request.get(), size); });
-    handle_->file->WaitForAnnouncement({kNoTimeout}, [reply](const Result<void>&) {
-      if (*reply) std::exchange(*reply, nullptr)();
-    });
-    kernel_->WaitForInvalidation(reply);
+    if (written) {
+      RecordWrite(request_.mount(), handle_);
+      if (MountFile* file = request_.mount().files.Find(handle_->id)) file->last_write_back_handle = handle_;
+    }
+    Reply(written);
+  }
+
+  // No other client has pages, so this need not wait for the announcement.
+  void Reply(const Result<void>& written) {
+    written ? void(fuse_reply_write(request_.get(), data_.size())) : request_.ReplyError(ConvertToErrno(written.error().code));
+    kernel_->pages().EndWriteBack(offset_, data_.view(), written.has_value());
   }
 
   const KernelRequest request_;
@@ -441,7 +437,6 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
   const Buffer data_;
   const std::vector<WriteExtent> changes_;  // Parts of `data_`.
   const std::function<bool()> are_pages_current_;
-  bool is_only_writer_ = false;
   bool has_opener_lost_lock_ = false;    // Of `handle_`.
   std::vector<uint64_t> tried_handles_;  // Their numbers.
 };
@@ -454,7 +449,7 @@ struct KernelWrite {
   int open_flags = 0;
   Buffer data;
   bool is_at_end = false;    // At its arrival.
-  bool fills_pages = false;  // See KernelFile::Write.
+  std::shared_ptr<void> filled_pages;  // See KernelFile::TrackFilledPages.
 };
 
 enum class WritePosition : uint8_t {
@@ -464,24 +459,20 @@ enum class WritePosition : uint8_t {
   kProbablyEnd,  // The same, but the write also fails if another client has changed the size in any way.
 };
 
-void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition position) {
-  const auto& [request, handle, offset, open_flags, data, is_at_end, fills_pages] = write;
+void SendWrite(const KernelWrite& write, KernelFile& kernel, WritePosition position, const KernelFile::Write& record) {
+  const auto& [request, handle, offset, open_flags, data, is_at_end, filled_pages] = write;
   if ((open_flags & O_APPEND) != 0) handle->is_appending = true;  // It may have been set by fcntl.
   handle->writing_thread_id = request.GetThreadId();
   if (position == WritePosition::kEnd) handle->append_end = offset + data.size();
   const auto prefix = position == WritePosition::kEnd ? std::make_shared<ByteRange>() : nullptr;
-  const auto end_write = [write, prefix, kernel = kernel.shared_from_this(),
-                          full_record = kernel.BeginWrite(request.GetThreadId(), offset, data.size())](
-                             Result<uint64_t> real_offset) {
-    KernelFile::Write record = full_record;
-    record.fills_pages = write.fills_pages;
-    if (!real_offset && prefix && prefix->end > prefix->begin) {
-      kernel->ShortenWrite(record, prefix->end - prefix->begin);
-      real_offset = prefix->begin;
-    }
+  const auto end_write = [write, prefix, kernel = kernel.shared_from_this(), record](const Result<uint64_t>& real_offset) {
+    std::optional<ByteRange> written;
+    if (real_offset) written = {*real_offset, *real_offset + write.data.size()};
+    if (!real_offset && prefix && prefix->end > prefix->begin) written = *prefix;
+    const uint64_t size = written ? written->end - written->begin : 0;
     RecordWrite(write.request.mount(), write.handle);
-    const int error_number = real_offset ? 0 : ConvertToErrno(real_offset.error().code);
-    Task reply = [request = write.request, error_number, size = record.end - record.offset] {
+    const int error_number = written ? 0 : ConvertToErrno(real_offset.error().code);
+    Task reply = [request = write.request, error_number, size] {
       if (error_number != 0) return request.ReplyError(error_number == EEXIST ? EAGAIN : error_number);
       fuse_reply_write(request.get(), size);
     };
@@ -498,7 +489,7 @@ void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition posi
       reply = [kernel, reply = std::move(reply)]() mutable {
         kernel->RequestUnboundedSize(std::move(reply));
       };
-    kernel->EndWrite(record, real_offset ? std::optional(*real_offset) : std::nullopt, std::move(reply));
+    kernel->EndWrite(record, written, std::move(reply));
   };
   if (position == WritePosition::kEnd)
     return handle->file->AppendWithPrefix(data.view(), request.options(), prefix, end_write);
@@ -522,6 +513,11 @@ void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition posi
                             if (!written) return finish(written);
                             write.handle->file->WaitForAnnouncement(write.request.options(), finish);
                           });
+}
+
+void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition position) {
+  kernel.BeginWrite(write.request.GetThreadId(), write.offset, write.data.size(), position == WritePosition::kEnd,
+                    [write, &kernel, position](const KernelFile::Write& record) { SendWrite(write, kernel, position, record); });
 }
 
 // The kernel would set the file position near the unbounded size, and no reply can change that. So the call
@@ -641,24 +637,20 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
   if (info->writepage != 0) return std::make_shared<WriteBack>(request, handle, offset, data)->Start();
   if (RefuseRingRequest(request, *handle, info->flags)) return;
   const std::shared_ptr<KernelFile> kernel = handle->kernel.lock();
-  const bool fills_pages = handle->uses_generic_io && info->lock_owner == 0;
-  if (fills_pages) {
+  std::shared_ptr<void> filled_pages;
+  if (handle->uses_generic_io && info->lock_owner == 0) {
     // The kernel ends such a request after a partly filled page, so the call may not be atomic.
     if (const size_t page_size = getpagesize(); offset % page_size != 0 && (offset + size) % page_size == 0)
       return request.ReplyError(EINVAL);
-    kernel->original_pages().RecordWriteBack(offset, data.view());
+    filled_pages = kernel->TrackFilledPages(offset, data.view());
   }
   request.DelayCancellation(kWriteCancellationDelay);
   AdoptWriterJob(request, handle);
   const KernelWrite write{request,     handle, static_cast<uint64_t>(offset),
                           info->flags, data,   kernel->IsKernelEnd(offset),
-                          fills_pages};
-  kernel->WriteBackRange(*handle, offset, size, [write, owner = info->lock_owner] {
-    VerifyOwnerLocks(
-        write.request, *write.handle, SelectLocksOfThread(write.request.GetThreadId(), owner), [write] {
-          ClearSetIdBitsForWriter(write.request, write.handle,
-                                  [write] { ResolveWritePosition(write, /*attempt_number=*/1); });
-        });
+                          std::move(filled_pages)};
+  VerifyOwnerLocks(request, *handle, SelectLocksOfThread(request.GetThreadId(), info->lock_owner), [write] {
+    ClearSetIdBitsForWriter(write.request, write.handle, [write] { ResolveWritePosition(write, /*attempt_number=*/1); });
   });
 }
 
@@ -726,14 +718,17 @@ class RangeCopy : public std::enable_shared_from_this<RangeCopy> {
   }
 
   void WriteChunk(const Buffer& data) {
-    const KernelFile::Write write =
-        kernel_->BeginWrite(request_.GetThreadId(), destination_.offset + copied_length_, data.size());
+    kernel_->BeginWrite(request_.GetThreadId(), destination_.offset + copied_length_, data.size(), /*is_append=*/false,
+                        [self = shared_from_this(), data](const KernelFile::Write& write) { self->SendChunk(data, write); });
+  }
+
+  void SendChunk(const Buffer& data, const KernelFile::Write& write) {
     destination_.handle->file->Write(
         write.offset, data.view(), request_.options(),
         [this, self = shared_from_this(), data, write](const Result<void>& written) {
           RecordWrite(request_.mount(), destination_.handle);
           kernel_->EndWrite(
-              write, written ? std::optional(write.offset) : std::nullopt, [this, self, write, written] {
+              write, written ? std::optional(ByteRange{write.offset, write.end}) : std::nullopt, [this, self, write, written] {
                 if (!written) return Finish(ConvertToErrno(written.error().code));
                 copied_length_ += write.end - write.offset;
                 // A copy within a file must not read what its own write has added.
@@ -783,17 +778,17 @@ void CopyRange(fuse_req_t raw_request, fuse_ino_t, off_t source_offset, fuse_fil
 
 void ExtendFile(const KernelRequest& request, const MountHandle& handle, uint64_t end) {
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(handle.id);
-  const KernelFile::Write allocation = kernel->BeginAllocation(request.GetThreadId(), end);
-  request.mount().read_cache.BeginTruncation(handle.id);
-  handle.file->Truncate(
-      allocation.end, /*grow_only=*/true, request.options(),
-      [request, kernel, allocation, file = handle.id](const Result<FileAttributes>& attributes) {
+  // It acts as an empty write at `end`.
+  kernel->BeginWrite(request.GetThreadId(), end, /*length=*/0, /*is_append=*/false, [=, &handle](const KernelFile::Write& allocation) {
+    request.mount().read_cache.BeginTruncation(handle.id);
+    handle.file->Truncate(end, /*grow_only=*/true, request.options(), [=, file = handle.id](const Result<FileAttributes>& attributes) {
         const int error_number = attributes ? 0 : ConvertToErrno(attributes.error().code);
-        kernel->EndAllocation(allocation, attributes.has_value(), [request, file, error_number] {
+        kernel->EndWrite(allocation, attributes ? std::optional(ByteRange{end, end}) : std::nullopt, [request, file, error_number] {
           request.mount().read_cache.EndTruncation(file);
           request.ReplyError(error_number);
         });
       });
+  });
 }
 
 void Allocate(fuse_req_t raw_request, fuse_ino_t, int mode, off_t offset, off_t length,

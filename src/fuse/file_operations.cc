@@ -17,11 +17,8 @@ constexpr Duration kWriterInspectionTimeout = 1s;
 // libfuse 3.14 cannot set FOPEN_PARALLEL_DIRECT_WRITES, so the replies to open and create are built here.
 fuse_open_out BuildOpenReply(const MountHandle& handle) {
   const std::shared_ptr<KernelFile> kernel = handle.kernel.lock();
-  // Dropping the pages would lose the data of a read whose buffer is a mapping of them. But the first
-  // writable mapping must have no earlier pages, which lack originals, and with generic I/O an mmap drops
-  // none.
-  const bool keeps_pages =
-      kernel->HasReadPages() && (!handle.uses_generic_io || kernel->FindMappableHandle().get() != &handle);
+  // Dropping the pages would lose the data of a read whose buffer is a mapping of them.
+  const bool keeps_pages = kernel->HasReadPages();
   const uint32_t direct_flags = handle.uses_generic_io ? 0 : FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES;
   return {.fh = handle.number, .open_flags = direct_flags | (keeps_pages ? FOPEN_KEEP_CACHE : 0)};
 }

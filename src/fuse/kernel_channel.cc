@@ -52,7 +52,7 @@ bool KernelChannel::ReceiveRequest() {
   if (init_request_.empty()) init_request_ = request;
   if (const auto replies = self_test_file_.HandleRequest(request)) {
     for (const std::string& reply : *replies) std::ignore = write(GetDevice(), reply.data(), reply.size());
-  } else if (!interceptor_(request) && gate_.AdmitRequest(request, agent_.IsWaiting())) {
+  } else if (!interceptor_(request) && gate_.AdmitRequest(request, IsAgentWaiting())) {
     ProcessRequest(size);
   }
   ++received_count_;
@@ -65,15 +65,24 @@ void KernelChannel::WaitForQueuedRequests(Task done) {
   RunQueueWaiters();
 }
 
+void KernelChannel::WaitForQueuedWriteBacks(Task done) {
+  write_back_waiters_.emplace_back(received_count_, std::move(done));
+  RunQueueWaiters();
+}
+
 void KernelChannel::RunQueueWaiters() {
-  if (queue_waiters_.empty() || !gate_.held_requests().empty()) return;
+  if (queue_waiters_.empty() && write_back_waiters_.empty()) return;
   pollfd device{GetDevice(), POLLIN};
   const bool is_queue_empty = poll(&device, 1, 0) == 0;
-  while (!queue_waiters_.empty() &&
-         (is_queue_empty || received_count_ - queue_waiters_.front().first >= kMaxQueuedRequestCount)) {
-    executor_.Post(std::move(queue_waiters_.front().second));
-    queue_waiters_.pop_front();
-  }
+  const auto run_waiters = [&](std::deque<std::pair<uint64_t, Task>>& waiters) {
+    while (!waiters.empty() &&
+           (is_queue_empty || received_count_ - waiters.front().first >= kMaxQueuedRequestCount)) {
+      executor_.Post(std::move(waiters.front().second));
+      waiters.pop_front();
+    }
+  };
+  run_waiters(write_back_waiters_);
+  if (gate_.held_requests().empty()) run_waiters(queue_waiters_);
 }
 
 void KernelChannel::ProcessRequest(size_t size) {
@@ -131,7 +140,7 @@ void KernelChannel::OpenGate() {
 }
 
 void KernelChannel::ProcessHeldRequests() {
-  for (const std::string& request : gate_.ReadmitHeldRequests(agent_.IsWaiting()))
+  for (const std::string& request : gate_.ReadmitHeldRequests(IsAgentWaiting()))
     ProcessStoredRequest(request);
   RunQueueWaiters();
 }

@@ -31,6 +31,8 @@ class KernelChannel {
   bool ReceiveRequest();
   // Runs `done` once the requests that the kernel has queued so far have been passed to their handlers.
   void WaitForQueuedRequests(Task done);
+  // The same for its write-backs and page reads, which then pass a closed gate.
+  void WaitForQueuedWriteBacks(Task done);
   // Returns `bytes`, which are part of the current request, in a buffer that outlives it.
   Buffer RetainBytes(std::string_view bytes);
   ssize_t WriteReply(iovec* parts, int part_count);
@@ -49,6 +51,7 @@ class KernelChannel {
   // The request is in the first `size` bytes of `buffer_`.
   void ProcessRequest(size_t size);
   void RunQueueWaiters();
+  bool IsAgentWaiting() const { return agent_.IsWaiting() || !write_back_waiters_.empty(); }
   void ProcessStoredRequest(std::string_view request);
 
   Executor& executor_;
@@ -59,6 +62,7 @@ class KernelChannel {
   RequestGate gate_;
   uint64_t received_count_ = 0;
   std::deque<std::pair<uint64_t, Task>> queue_waiters_;  // With `received_count_` at the start of each wait.
+  std::deque<std::pair<uint64_t, Task>> write_back_waiters_;
   Buffer buffer_;                                        // That of libfuse 3.14 has room for only 1 MiB.
   std::string init_request_;
   bool is_resumed_ = false;

@@ -21,9 +21,10 @@ struct MountState {
   ClientCore& client;
   uint64_t write_behind_bytes = 0;  // For the files and processes that have no setting.
   KernelAgent agent{loop};
+  KernelChannel channel{loop, agent};
   MetadataCache metadata{loop, client};
   MountReadCache read_cache{loop, client.GetLeaseClient()};
-  OpenFileTable files{loop, client, agent, metadata, read_cache};
+  OpenFileTable files{loop, client, agent, channel, metadata, read_cache};
   DirectoryReadAhead directory_read_ahead{loop, client, metadata, read_cache};
   DirectoryTracker directories{loop, client, agent, metadata};
   DirectReadLimiter direct_reads{loop};
@@ -31,7 +32,6 @@ struct MountState {
   PathWalkTable walks{loop};
   DeadlineMonitor deadlines{loop};
   uint64_t kernel_request_count = 0;
-  KernelChannel channel{loop, agent};
 };
 
 // A copyable handle; exactly one copy replies. Operations retry without a deadline, and are cancelled only

@@ -33,10 +33,9 @@ std::optional<Error> GetUnreportedError(const MountHandle& handle) {
                                                               : std::nullopt;
 }
 
-OpenFileTable::OpenFileTable(Executor& executor, ClientCore& client, KernelAgent& agent,
+OpenFileTable::OpenFileTable(Executor& executor, ClientCore& client, KernelAgent& agent, KernelChannel& channel,
                              MetadataCache& metadata, MountReadCache& read_cache)
-    : context_{executor, client, agent, read_cache,
-               fmt::format(".fairfs-{:016x}", executor.GenerateRandom())},
+    : agent_(agent), control_(executor, agent, channel), context_{executor, client, control_, read_cache},
       metadata_(metadata) {
   read_cache.SetOpenPredicate([this](FileId file) { return files_.contains(file); });
   executor.SchedulePeriodically(1s, [this] {
@@ -70,7 +69,7 @@ void OpenFileTable::AddHandle(std::shared_ptr<MountHandle> handle, const FileAtt
                               uint64_t grant_number, std::optional<uint64_t> reported_size, Task done) {
   const FileId file = handle->id;
   handles_[handle->number = ++last_handle_number_] = handle;
-  context_.agent.RecordOpener(handle->opener.first);
+  agent_.RecordOpener(handle->opener.first);
   if (unbounded_files_[0].contains(file) || unbounded_files_[1].contains(file))
     reported_size = kUnboundedSize;
   std::shared_ptr<KernelFile>& kernel = files_[file].kernel;
@@ -78,7 +77,7 @@ void OpenFileTable::AddHandle(std::shared_ptr<MountHandle> handle, const FileAtt
     kernel = std::make_shared<KernelFile>(context_, attributes, reported_size);
     RecordPermissions(attributes);
     files_.at(file).permissions->is_applied = true;
-    InvalidateAttributes(context_.agent.device(), file.value);  // So that lseek asks.
+    InvalidateAttributes(agent_.device(), file.value);  // So that lseek asks.
   }
   if (handle->is_writable) context_.read_cache.Erase(file);
   kernel->AddHandle(std::move(handle), grant_number, std::move(done));
@@ -217,9 +216,9 @@ void OpenFileTable::ApplyPermissions(FileId file, Task done) {
   permissions->waiters.emplace_back(finish);
   if (std::exchange(permissions->is_applying, true)) return;
   ++permission_refresh_count_;
-  context_.agent.Send(
+  agent_.Send(
       {.kind = AgentCommand::Kind::kRefreshPermissions,
-       .path = fmt::format("{}/{}-{}", context_.probe_directory, file, ++context_.probe_count)},
+       .path = control_.CreateProbePath(file)},
       [this, permissions](int64_t) {
         --permission_refresh_count_;
         permissions->is_applied = true;  // Another attempt would fail too.
@@ -231,7 +230,7 @@ DirectoryChange OpenFileTable::BeginDirectoryChange(FileId directory) {
   DirectoryChange change = metadata_.BeginChange(directory);
   // Only a notice waits for the kernel's entries.
   if (!change.directory || entry_replies_.contains(directory)) return {};
-  InvalidateAttributes(context_.agent.device(), directory.value);
+  InvalidateAttributes(agent_.device(), directory.value);
   return change;
 }
 
@@ -280,27 +279,27 @@ void OpenFileTable::RecordPageRead(size_t byte_count) {
   if ((unchecked_page_bytes_ += byte_count) < kPageCheckIntervalBytes || files_.empty()) return;
   unchecked_page_bytes_ = 0;
   const auto get_bytes = [](const auto& entry) {
-    return entry.second.kernel->original_pages().GetByteCount();
+    return entry.second.kernel->pages().originals().GetByteCount();
   };
   uint64_t total_bytes = 0;
   for (const auto& entry : files_) total_bytes += get_bytes(entry);
   if (total_bytes <= GetOriginalPageLimit()) return;
   KernelFile& largest = *std::ranges::max_element(files_, {}, get_bytes)->second.kernel;
-  if (!largest.IsInvalidating()) largest.InvalidatePages(nullptr);
+  if (!largest.pages().IsDropping()) largest.DropPages(kWholeFile, [] {});
 }
 
 void OpenFileTable::HandleNotice(const LeaseNotice& notice, NoticeCallback done) {
-  if (notice.kind == NoticeKind::kContentsChanged) {
-    context_.read_cache.Erase(notice.file);
+  if (notice.kind == NoticeKind::kContentsChanged || notice.kind == NoticeKind::kRecallAccess) {
+    if (notice.kind == NoticeKind::kContentsChanged) context_.read_cache.Erase(notice.file);
     const std::shared_ptr<KernelFile> kernel = FindKernelFile(notice.file);
-    return kernel ? kernel->HandleNotice(notice.is_crowded, std::move(done)) : done(false);
+    return kernel ? kernel->HandleNotice(notice, std::move(done)) : done(false);
   }
   metadata_.Erase(notice.file);
-  InvalidateAttributes(context_.agent.device(), notice.file.value);
+  InvalidateAttributes(agent_.device(), notice.file.value);
   for (auto& descendants : cached_descendants_) {
     if (const auto node = descendants.extract(notice.file)) {
       for (const FileId directory : node.mapped())
-        InvalidateAttributes(context_.agent.device(), directory.value);
+        InvalidateAttributes(agent_.device(), directory.value);
     }
   }
   EvictUnlessLinked(notice.file);
@@ -308,7 +307,7 @@ void OpenFileTable::HandleNotice(const LeaseNotice& notice, NoticeCallback done)
 }
 
 void OpenFileTable::HandleRenewal(TimePoint expiry_time) {
-  context_.agent.Send({.kind = AgentCommand::Kind::kRenew, .expiry_time = expiry_time});
+  agent_.Send({.kind = AgentCommand::Kind::kRenew, .expiry_time = expiry_time});
 }
 
 void OpenFileTable::HandleExpiry(Task done) {
@@ -317,21 +316,26 @@ void OpenFileTable::HandleExpiry(Task done) {
   ++context_.running_expiry_count;
   metadata_.Clear();
   context_.read_cache.Clear();
+  RunForEachFile(&KernelFile::HandleExpiry, [this, done = std::move(done)]() mutable {
+    agent_.Send({.kind = AgentCommand::Kind::kExpire}, [this, done = std::move(done)](int64_t) mutable {
+      --context_.running_expiry_count;
+      RunForEachFile(&KernelFile::FinishExpiry, [this, done = std::move(done)]() mutable {
+        context_.executor.ScheduleAfter(kMaxKernelLifetime, std::move(done));
+      });
+    });
+  });
+}
+
+void OpenFileTable::RunForEachFile(void (KernelFile::*step)(Task), Task done) {
   std::vector<std::shared_ptr<KernelFile>> files;
   files.reserve(files_.size());
   for (const auto& [id, file] : files_) files.push_back(file.kernel);
   RunConcurrentLoop(
       files.size(), files.size(),
-      [files](size_t index, Callback<void> expired) {
-        files[index]->HandleExpiry([expired = std::move(expired)]() mutable { expired({}); });
+      [files, step](size_t index, Callback<void> ended) {
+        (*files[index].*step)([ended = std::move(ended)]() mutable { ended({}); });
       },
-      [this, done = std::move(done)](const Result<void>&) mutable {
-        context_.agent.Send({.kind = AgentCommand::Kind::kExpire},
-                            [this, done = std::move(done)](int64_t) mutable {
-                              --context_.running_expiry_count;
-                              context_.executor.ScheduleAfter(kMaxKernelLifetime, std::move(done));
-                            });
-      });
+      [done = std::move(done)](const Result<void>&) mutable { done(); });
 }
 
 }  // namespace fairfs

@@ -9,6 +9,7 @@
 #include <map>
 #include <memory>
 
+#include "fuse/agent_kernel_control.h"
 #include "fuse/kernel_file.h"
 #include "fuse/metadata_cache.h"
 
@@ -62,7 +63,7 @@ std::optional<Error> GetUnreportedError(const MountHandle& handle);
 
 class OpenFileTable final : public LeaseCache {
  public:
-  OpenFileTable(Executor& executor, ClientCore& client, KernelAgent& agent, MetadataCache& metadata,
+  OpenFileTable(Executor& executor, ClientCore& client, KernelAgent& agent, KernelChannel& channel, MetadataCache& metadata,
                 MountReadCache& read_cache);
 
   // These return null if the file is not open.
@@ -78,7 +79,7 @@ class OpenFileTable final : public LeaseCache {
   // Returns whether the kernel may yet decrement the link count in `attributes`, which may already omit the
   // removed name. `thread_id` waits for `attributes`.
   bool MayDecrementLinkCount(uint32_t thread_id, const FileAttributes& attributes);
-  const std::string& probe_directory() const { return context_.probe_directory; }
+  const std::string& probe_directory() const { return control_.probe_directory(); }
 
   // For each reply to a direct read. The thread can have pinned its buffer at any time after its previous
   // read. Returns that time if pages of a writable mapping may have been dropped since.
@@ -135,9 +136,13 @@ class OpenFileTable final : public LeaseCache {
  private:
   // Runs `done` once the kernel has no valid entry of the directory.
   void WaitForEntryTimeouts(FileId directory, Task done);
+  // Runs `step` for each open file, and `done` once all have ended.
+  void RunForEachFile(void (KernelFile::*step)(Task), Task done);
   // A kept handle must not keep a removed file alive.
   void EvictUnlessLinked(FileId file);
 
+  KernelAgent& agent_;
+  AgentKernelControl control_;
   KernelFileContext context_;
   absl::flat_hash_map<FileId, std::shared_ptr<ReplyTracker>> link_removals_;
   MetadataCache& metadata_;

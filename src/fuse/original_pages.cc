@@ -29,7 +29,6 @@ void OriginalPages::RecordRead(uint64_t offset, std::string_view data, size_t le
     if (is_new) byte_count_ += kPageOverheadBytes;
     entry->second.version = version_;
     entry->second.kernel_end = SIZE_MAX;
-    entry->second.is_dropped = false;
     StoreBytes(entry->second, data.substr(std::min(position, data.size()), page_size_));
   }
 }
@@ -71,52 +70,24 @@ void OriginalPages::RecordWriteBack(uint64_t offset, std::string_view data) {
   }
 }
 
-uint64_t OriginalPages::FindOldestVersion(uint64_t offset, size_t length) const {
-  uint64_t oldest_version = version_;
-  for (uint64_t index = offset / page_size_; index * page_size_ < offset + length; ++index) {
-    const auto page = pages_.find(index);
-    oldest_version = std::min(oldest_version, page == pages_.end() ? 0 : page->second.version);
-  }
-  return oldest_version;
-}
-
-bool OriginalPages::HasPagesOfVersion(uint64_t offset, size_t length, uint64_t version) const {
-  for (uint64_t index = offset / page_size_; index * page_size_ < offset + length; ++index) {
+bool OriginalPages::HasPagesOfVersion(ByteRange range, uint64_t version) const {
+  for (uint64_t index = range.begin / page_size_; index * page_size_ < range.end; ++index) {
     const auto page = pages_.find(index);
     if (page == pages_.end() || page->second.version > version) return false;
   }
   return true;
 }
 
-std::vector<ByteRange> OriginalPages::ListDifferingPages(uint64_t offset, std::string_view data) const {
-  std::vector<ByteRange> runs;
-  for (auto page = pages_.lower_bound(offset / page_size_);
-       page != pages_.end() && page->first * page_size_ < offset + data.size(); ++page) {
-    const uint64_t begin = std::max(offset, page->first * page_size_);
-    const std::string_view part = data.substr(begin - offset, page_size_ - begin % page_size_);
-    if (page->second.is_dropped || FindChanges(begin, part).empty()) continue;
-    if (runs.empty() || runs.back().end != begin) runs.push_back({begin, begin});
-    runs.back().end += part.size();
-  }
-  return runs;
-}
-
-void OriginalPages::RecordDrop(uint64_t offset, size_t length, uint64_t version) {
-  for (auto page = pages_.lower_bound(offset / page_size_);
-       page != pages_.end() && page->first * page_size_ < offset + length; ++page)
-    page->second.is_dropped |= page->second.version <= version;
-}
-
 void OriginalPages::VisitPages(absl::FunctionRef<void(uint64_t, const std::string&)> visit) const {
   for (const auto& [index, page] : pages_) visit(index * page_size_, page.bytes);
 }
 
-void OriginalPages::Forget(uint64_t version) {
-  std::erase_if(pages_, [&](const auto& entry) {
-    if (entry.second.version > version) return false;
-    byte_count_ -= entry.second.bytes.size() + kPageOverheadBytes;
-    return true;
-  });
+void OriginalPages::Forget(ByteRange range) {
+  auto page = pages_.lower_bound(range.begin / page_size_);
+  while (page != pages_.end() && page->first * page_size_ < range.end) {
+    byte_count_ -= page->second.bytes.size() + kPageOverheadBytes;
+    page = pages_.erase(page);
+  }
 }
 
 std::vector<WriteExtent> JoinExtents(std::span<const WriteExtent> extents, size_t max_gap) {

@@ -28,16 +28,10 @@ class OriginalPages {
 
   // Identifies the pages that have been recorded so far.
   uint64_t version() const { return version_; }
-  // Returns the lowest version of the range's pages, or 0 if one has no record.
-  uint64_t FindOldestVersion(uint64_t offset, size_t length) const;
-  // Returns whether each page of the range has a record of `version` or earlier.
-  bool HasPagesOfVersion(uint64_t offset, size_t length, uint64_t version) const;
-  // Returns the runs of pages that the kernel may still have, and that differ from `data` at `offset`.
-  std::vector<ByteRange> ListDifferingPages(uint64_t offset, std::string_view data) const;
-  // Excludes the range's pages of `version` and earlier from ListDifferingPages.
-  void RecordDrop(uint64_t offset, size_t length, uint64_t version);
-  // Forgets the pages of `version` and earlier, which the kernel has dropped.
-  void Forget(uint64_t version);
+  // Returns whether each page of `range` has a record of `version` or earlier.
+  bool HasPagesOfVersion(ByteRange range, uint64_t version) const;
+  // Forgets the pages of `range`, which the kernel has dropped.
+  void Forget(ByteRange range);
   // Calls `visit` with the offset and the bytes of each page, for a later RecordRead.
   void VisitPages(absl::FunctionRef<void(uint64_t, const std::string&)> visit) const;
   uint64_t GetByteCount() const { return byte_count_; }
@@ -46,7 +40,6 @@ class OriginalPages {
   struct Page {
     uint64_t version = 0;
     size_t kernel_end = SIZE_MAX;
-    bool is_dropped = false;
     std::string bytes;  // Without the trailing zeros.
   };
 

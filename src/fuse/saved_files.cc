@@ -6,7 +6,7 @@
 namespace fairfs {
 
 void OpenFileTable::Save(SavedMount& saved) const {
-  saved.probe_directory = context_.probe_directory;
+  saved.probe_directory = control_.probe_directory();
   saved.last_handle_number = last_handle_number_;
   for (const auto& [id, error] : unreported_errors_) saved.unreported_errors.push_back(error);
   absl::flat_hash_set<HandleId> saved_ids;
@@ -35,14 +35,14 @@ void OpenFileTable::Save(SavedMount& saved) const {
       saved_file.descriptors.push_back(std::move(descriptor));
       if (saved_ids.insert(saved_handle.id).second) saved.handles.push_back(std::move(saved_handle));
     }
-    file.kernel->original_pages().VisitPages([&saved, id = id](uint64_t offset, const std::string& bytes) {
+    file.kernel->pages().originals().VisitPages([&saved, id = id](uint64_t offset, const std::string& bytes) {
       saved.pages.push_back({id, offset, bytes});
     });
   }
 }
 
 void OpenFileTable::Restore(const SavedMount& saved) {
-  context_.probe_directory = saved.probe_directory;
+  control_.set_probe_directory(saved.probe_directory);
   last_handle_number_ = saved.last_handle_number;
   for (const UnreportedError& error : saved.unreported_errors) unreported_errors_.emplace(error.file, error);
   absl::flat_hash_map<HandleId, std::pair<std::shared_ptr<FileHandle>, bool>> restored;
@@ -81,7 +81,7 @@ void OpenFileTable::Restore(const SavedMount& saved) {
   // A held read may have a buffer whose pages were dropped before the restart.
   if (!saved.held_requests.empty()) context_.mapped_invalidation_time = context_.executor.GetTime();
   for (const SavedPage& page : saved.pages)
-    files_.at(page.file).kernel->original_pages().RecordRead(page.offset, page.bytes, getpagesize());
+    files_.at(page.file).kernel->pages().originals().RecordRead(page.offset, page.bytes, getpagesize());
 }
 
 }  // namespace fairfs

@@ -1,0 +1,164 @@
+// The page lease of a KernelFile, and the pages that it covers.
+#include "fuse/kernel_file.h"
+
+namespace fairfs {
+namespace {
+
+// A recall waits this long after the reads have been answered, so that their threads can use the pages.
+constexpr Duration kMinPageUseTime = 2ms;
+// It waits at most this long for those reads, because the leader ends all leases after kFileLeaseDuration.
+constexpr Duration kMaxPageReadTime = 1s;
+// How long a page is kept that was read without a lease, while no metadata server answered.
+constexpr Duration kUnleasedPageLifetime = 1s;
+
+}  // namespace
+
+void KernelFile::ReadPages(MountHandle& handle, uint32_t thread_id, uint64_t offset, size_t length,
+                           const CallOptions& options, Callback<Buffer> done) {
+  size_.RecordRequest(thread_id);
+  policy_.RecordUse(GetTime());
+  handle.has_read_pages = true;
+  if (offset + length > page_end_) {
+    page_end_ = offset + length;
+    UpdateWatch();
+  }
+  reader_.AddRead(handle, thread_id, {offset, offset + length}, options, std::move(done));
+  ScheduleProgress();
+}
+
+// Another client's open for writing waits for a notice, so clean pages need no lease while it has none.
+bool KernelFile::HasPageLease() const {
+  const bool is_mappable = FindMappableHandle() != nullptr;
+  return page_lease_.IsHeld(/*is_exclusive=*/is_mappable) || (!is_mappable && !is_shared_);
+}
+
+PageReader::Access KernelFile::GetPageAccess() const {
+  if (is_copying_) return PageReader::Access::kNone;
+  if (is_handle_lost_) return PageReader::Access::kLost;
+  if (!HasLease()) return IsFrozenByOutage() ? PageReader::Access::kUnleased : PageReader::Access::kNone;
+  return IsExact() && !IsRefreshing() && HasPageLease() ? PageReader::Access::kLeased
+                                                        : PageReader::Access::kNone;
+}
+
+bool KernelFile::IsChanging(ByteRange range) const {
+  return IsTruncating() ||
+         std::ranges::any_of(changed_pages_, [&](ByteRange changed) { return DoOverlap(changed, range); });
+}
+
+void KernelFile::RequestPageLease() {
+  if (page_lease_.IsUnused() && !reader_.HasReadsUpTo(granted_read_count_) &&
+      !std::exchange(is_use_scheduled_, true)) {
+    ScheduleLeaseUse(kMinPageUseTime);
+  }
+  if (reader_.IsIdle() || !IsExact() || IsTruncating() || HasPageLease() || !page_lease_.MayRequest()) return;
+  const std::shared_ptr<MountHandle> mappable = FindMappableHandle();
+  const std::shared_ptr<FileHandle> file = (mappable ? mappable : handles_.back())->file;
+  file->AcquirePageLease(
+      mappable != nullptr, [this, self = shared_from_this(), file,
+                            number = page_lease_.BeginRequest(mappable != nullptr)](const Result<void>& granted) {
+        const bool is_current = number == page_lease_.request_number();
+        if (!page_lease_.HandleGrant(number, granted.has_value())) {
+          // The next step finds out whether the leader refuses all handles.
+          if (!granted && is_current && HasLease()) RecordFailedChange();
+          return ScheduleProgress();
+        }
+        granted_read_count_ = reader_.read_count();
+        is_use_scheduled_ = false;
+        ScheduleLeaseUse(kMaxPageReadTime);
+        ScheduleProgress();
+        // The recalled writes may not have been announced yet.
+        if (is_shared_) RefreshAndThen([] {});
+      });
+}
+
+void KernelFile::ScheduleLeaseUse(Duration delay) {
+  context_.executor.ScheduleAfter(delay, [weak = weak_from_this(), number = page_lease_.request_number()] {
+    const std::shared_ptr<KernelFile> self = weak.lock();
+    if (self && number == self->page_lease_.request_number()) self->page_lease_.RecordUse();
+  });
+}
+
+void KernelFile::HandleRecall(NoticeCallback done) {
+  page_lease_.HandleRecall([this, self = shared_from_this(), done = std::move(done)]() mutable {
+    reader_.DiscardData(kWholeFile);
+    DropPages(kWholeFile, [this, done = std::move(done)]() mutable {
+      exclusive_generation_ = 0;
+      done(/*is_retained=*/false);
+    });
+  });
+}
+
+void KernelFile::OutdatePages() {
+  needs_refresh_ = has_outdated_pages_ = true;
+  exclusive_generation_ = 0;
+  reader_.DiscardData(kWholeFile);
+}
+
+void KernelFile::DropPages(ByteRange range, Task done) {
+  pages_.Drop(range, [self = shared_from_this(), done = std::move(done)]() mutable {
+    if (!self->reader_.IsIdle()) self->ScheduleProgress();
+    done();
+  });
+}
+
+void KernelFile::HandleNewPages(PageReader::Access access) {
+  has_watched_pages_ = watched_page_end_.has_value();
+  if (access == PageReader::Access::kLeased) {
+    if (pages_.IsEmpty() && page_lease_.IsHeld(/*is_exclusive=*/true))
+      exclusive_generation_ = page_lease_.request_number();
+    return;
+  }
+  has_outdated_pages_ = true;
+  if (std::exchange(is_drop_scheduled_, true)) return;
+  context_.executor.ScheduleAfter(kUnleasedPageLifetime, [self = shared_from_this()] {
+    self->is_drop_scheduled_ = false;
+    if (!self->handles_.empty()) self->DropPages(kWholeFile, [] {});
+  });
+}
+
+std::vector<WriteExtent> KernelFile::BeginWriteBack(uint64_t offset, std::string_view data) {
+  const uint64_t end = offset + data.size();
+  const bool is_page_cleared = pages_.originals().RecordKernelEnd(end);
+  std::vector<WriteExtent> changes = pages_.BeginWriteBack(offset, data);
+  if (is_page_cleared) DropPages({end, end + 1}, [] {});
+  return changes;
+}
+
+std::function<bool()> KernelFile::WatchPages() {
+  if (exclusive_generation_ == 0) return nullptr;
+  return [self = shared_from_this(), generation = exclusive_generation_] {
+    return self->HasLease() && self->exclusive_generation_ == generation;
+  };
+}
+
+std::shared_ptr<void> KernelFile::TrackFilledPages(uint64_t offset, std::string_view data) {
+  const ByteRange last_page{RoundDownToPage(offset + data.size()), offset + data.size()};
+  pages_.originals().RecordWriteBack(offset, data);
+  pages_.RecordPages({offset, last_page.end});
+  if (last_page.begin == last_page.end) return nullptr;
+  pages_.BeginRead(last_page);
+  return {nullptr, [weak = weak_from_this(), last_page](void*) {
+            const std::shared_ptr<KernelFile> self = weak.lock();
+            if (!self) return;
+            self->context_.executor.Post([self, last_page] {
+              self->pages_.EndRead(last_page, /*data=*/nullptr);
+              self->pages_.RecordPages(last_page);
+              self->DropPages(last_page, [] {});
+            });
+          }};
+}
+
+void KernelFile::BypassPages(ByteRange range, absl::AnyInvocable<void(Callback<void>)> write,
+                             Callback<void> done) {
+  const auto changed = changed_pages_.insert(changed_pages_.end(), AlignToPages(range));
+  reader_.DiscardData(*changed);
+  Callback<void> finish = [self = shared_from_this(), changed,
+                           done = std::move(done)](const Result<void>& written) mutable {
+    self->changed_pages_.erase(changed);
+    self->ScheduleProgress();
+    done(written);
+  };
+  DropPages(range, [write = std::move(write), finish = std::move(finish)]() mutable { write(std::move(finish)); });
+}
+
+}  // namespace fairfs
