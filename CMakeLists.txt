@@ -36,7 +36,7 @@ set(directories src/common src/rpc src/protocol src/erasure src/security src/dis
                 src/replication src/metadata src/storage_server src/client src/cluster src/fuse src/admin
                 src/bench src/cli)
 if(FAIRFS_BUILD_TESTS)
-  list(APPEND directories tests/fakes tests/history tests/simulation tests/fairness tests/faults
+  list(APPEND directories tests/fakes tests/history tests/simulation tests/mount_model tests/fairness tests/faults
                           tests/integration tests/formats tests/fuzz tools tools/peers examples)
 endif()
 list(APPEND directories packaging)

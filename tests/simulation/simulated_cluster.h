@@ -19,6 +19,7 @@ struct ClusterOptions {
   StoreOptions store;
   // WaitUntilSettled acts as an administrator, for groups that wait only for disks that no host has any more.
   bool accepts_loss_of_destroyed_disks = false;
+  bool checks_durability = true;  // That needs the data of all writes to come from the history.
 };
 
 // The methods that wait advance virtual time, so they must not be called from a task.

@@ -1,0 +1,1 @@
+fairfs_add_component(mount_model DEPENDS fairfs_simulation fairfs_fuse TEST_SHARD_COUNT 4)
