@@ -31,8 +31,8 @@ void AccessLease::AcquirePages(std::shared_ptr<HandleState> handle, bool is_excl
 }
 
 void AccessLease::RecordGrant(const LeaseTicket& ticket, const LeaseGrant& grant) {
-  if (!grant.may_write ||
-      !context_.leases.IsGrantCurrent(ticket, file_, NoticeKind::kRecallAccess, grant.number, LeaseKind::kWrite)) {
+  if (!grant.may_write || !context_.leases.IsGrantCurrent(ticket, file_, NoticeKind::kRecallAccess,
+                                                          grant.number, LeaseKind::kWrite)) {
     return;
   }
   write_generation_ = ticket.write_generation;
@@ -58,8 +58,8 @@ void AccessLease::Advance() {
   LeaseClient& leases = context_.leases;
   const TimePoint now = context_.executor.GetTime();
   const LeaseEpoch epoch = leases.CreateTicket().epoch;
-  const bool is_overdue =
-      epoch == 0 || leases.IsPollFailing() || (request_.number != 0 && now - request_.time >= kUsualGrantTime);
+  const bool is_overdue = epoch == 0 || leases.IsPollFailing() ||
+                          (request_.number != 0 && now - request_.time >= kUsualGrantTime);
   const bool may_write = MayWrite() || (is_overdue && leases.MayWriteWithoutLeader(write_generation_));
   FinishWaiters([&](const Waiter& waiter) -> std::optional<Result<void>> {
     if (waiter.rights.may_cache_pages) {

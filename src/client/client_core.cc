@@ -206,7 +206,8 @@ void ClientContext::HandleWriteNotice(const LeaseNotice& notice, NoticeCallback 
   }
   const std::shared_ptr<SharedFile> file = entry->second;
   if (notice.kind == NoticeKind::kGrantAccess || notice.kind == NoticeKind::kRecallAccess) {
-    notice.kind == NoticeKind::kGrantAccess ? file->access_lease->HandleGrantNotice(notice.request_number) : file->access_lease->Revoke();
+    notice.kind == NoticeKind::kGrantAccess ? file->access_lease->HandleGrantNotice(notice.request_number)
+                                            : file->access_lease->Revoke();
     return done(false);
   }
   WriteLease& lease = *file->write_lease;

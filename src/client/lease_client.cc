@@ -118,7 +118,8 @@ bool LeaseClient::IsGrantCurrent(const LeaseTicket& ticket, FileId file, NoticeK
   return IsGrantCurrent(ticket, file, kind, grant_number, static_cast<LeaseKind>(kind));
 }
 
-bool LeaseClient::IsGrantCurrent(const LeaseTicket& ticket, FileId file, NoticeKind kind, uint64_t grant_number, LeaseKind released_kind) const {
+bool LeaseClient::IsGrantCurrent(const LeaseTicket& ticket, FileId file, NoticeKind kind,
+                                 uint64_t grant_number, LeaseKind released_kind) const {
   const bool is_released = std::ranges::any_of(recent_releases_, [&](const auto& releases) {
     const auto release = releases.find(std::pair(file, released_kind));
     return release != releases.end() && release->second >= grant_number;

@@ -43,8 +43,8 @@ struct LeaseTicket {
 
 class LeaseClient {
  public:
-  // `handle_write_notice` gets the notices that concern writes and AccessRights. `handle_registration` runs at
-  // the start of each epoch.
+  // `handle_write_notice` gets the notices that concern writes and AccessRights. `handle_registration` runs
+  // at the start of each epoch.
   LeaseClient(Executor& executor, Transport& transport, MetadataClient& metadata, ClusterMapCache& map_cache,
               NoticeHandler handle_write_notice, Task handle_registration);
 
@@ -79,14 +79,17 @@ class LeaseClient {
   // notice that would have ended it. The release of a later grant also ends it.
   bool IsGrantCurrent(const LeaseTicket& ticket, FileId file, NoticeKind kind, uint64_t grant_number) const;
   // The same for a right that ends with the release of the lease `released_kind`.
-  bool IsGrantCurrent(const LeaseTicket& ticket, FileId file, NoticeKind kind, uint64_t grant_number, LeaseKind released_kind) const;
+  bool IsGrantCurrent(const LeaseTicket& ticket, FileId file, NoticeKind kind, uint64_t grant_number,
+                      LeaseKind released_kind) const;
   // Whether a notice of `kind` has arrived since `ticket` was created, as far as this epoch remembers.
   bool HasLaterNotice(const LeaseTicket& ticket, FileId file, NoticeKind kind) const;
   // Whether a kWrite lease that was granted in `generation` covers the writes that have succeeded so far.
   bool IsWriteLeaseValid(uint64_t generation) const;
   // Whether a right to write that was granted in `generation` is in force. A client without caches learns
   // of its suspension only from the stamps of its writes.
-  bool MaySendWrites(uint64_t generation) const { return cache_ == nullptr ? generation == write_generation_ : IsWriteLeaseValid(generation); }
+  bool MaySendWrites(uint64_t generation) const {
+    return cache_ == nullptr ? generation == write_generation_ : IsWriteLeaseValid(generation);
+  }
   uint64_t AllocateRequestNumber() { return ++last_request_number_; }
   // Whether no other client can have a kContents lease, because the cluster has no leader. Writes then
   // continue.

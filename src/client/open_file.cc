@@ -162,10 +162,10 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
                  TrackWrite(is_write_back, deadline, TrackOperation(std::move(done))), std::move(condition));
     } else {
       const auto start = [this, is_write_back, condition, copy = std::vector(extents.begin(), extents.end())](
-              const Deadline& deadline, auto tracked) {
-            StartWrite(access_, copy, deadline, TrackWrite(is_write_back, deadline, std::move(tracked)),
-                       condition);
-          };
+                             const Deadline& deadline, auto tracked) {
+        StartWrite(access_, copy, deadline, TrackWrite(is_write_back, deadline, std::move(tracked)),
+                   condition);
+      };
       if (byte_count == 0) return RunAfterBufferedWrites(options, std::move(done), start);
       RunPreparedWrite(end, options, std::move(done), start, needs_access);
       if (must_prepare) return;
@@ -496,14 +496,17 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
   // As RunAfterBufferedWrites, but also waits until the set-id bits have been cleared and, with
   // `needs_access`, until no other client has pages.
   template <typename T, typename Start>
-  void RunPreparedWrite(uint64_t end, const CallOptions& options, Callback<T> done, Start start, bool needs_access = true) {
-    RunAfterBufferedWrites(options, std::move(done), [=, this](const Deadline& deadline, Callback<T> tracked) {
-      Callback<void> run = [start, deadline, tracked = std::move(tracked)](const Result<void>& prepared) mutable {
-        prepared ? start(deadline, std::move(tracked)) : tracked(ForwardError(prepared));
-      };
-      if (needs_access) run = WaitForAccessBefore(deadline, std::move(run));
-      access_recorder_.MustPrepareWrite(end) ? PrepareWrite(end, deadline, std::move(run)) : run({});
-    });
+  void RunPreparedWrite(uint64_t end, const CallOptions& options, Callback<T> done, Start start,
+                        bool needs_access = true) {
+    RunAfterBufferedWrites(
+        options, std::move(done), [=, this](const Deadline& deadline, Callback<T> tracked) {
+          Callback<void> run = [start, deadline,
+                                tracked = std::move(tracked)](const Result<void>& prepared) mutable {
+            prepared ? start(deadline, std::move(tracked)) : tracked(ForwardError(prepared));
+          };
+          if (needs_access) run = WaitForAccessBefore(deadline, std::move(run));
+          access_recorder_.MustPrepareWrite(end) ? PrepareWrite(end, deadline, std::move(run)) : run({});
+        });
   }
 
   // Returns a callback that passes a success on to `done` once a write may be sent.
@@ -513,9 +516,10 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
       if (!prepared || lease.MayWrite()) return done(prepared);
       // The wait can outlast the locks under which the write began.
       lease.WaitUntilWritable(access_.handle, deadline,
-          [handle = access_.handle, loss_count = access_.handle->lock_loss_count(), done = std::move(done)](const Result<void>& granted) mutable {
-            done(granted ? handle->CheckLocks(loss_count) : granted);
-          });
+                              [handle = access_.handle, loss_count = access_.handle->lock_loss_count(),
+                               done = std::move(done)](const Result<void>& granted) mutable {
+                                done(granted ? handle->CheckLocks(loss_count) : granted);
+                              });
     };
   }
 

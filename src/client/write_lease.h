@@ -11,7 +11,8 @@ namespace fairfs {
 // A write is announced after it has ended, so a holder that refreshes its cache for the notice sees it.
 class WriteLease : public std::enable_shared_from_this<WriteLease> {
  public:
-  WriteLease(ClientContext& context, FileId file, std::shared_ptr<AccessLease> access_lease) : context_(context), file_(file), access_lease_(std::move(access_lease)) {}
+  WriteLease(ClientContext& context, FileId file, std::shared_ptr<AccessLease> access_lease)
+      : context_(context), file_(file), access_lease_(std::move(access_lease)) {}
 
   // Each writable handle is added, with the grant of its open, and removed.
   void AddHandle(std::shared_ptr<HandleState> handle, const LeaseTicket& ticket, const LeaseGrant& grant);

@@ -210,21 +210,21 @@ void GetAttributes(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info* info
 // The kernel applies this reply whatever has happened since the request, and no caller sees it.
 void ReplyChangedAttributes(const KernelRequest& request, FileId file, bool is_truncation,
                             const Result<FileAttributes>& attributes) {
-    if (is_truncation) request.mount().read_cache.EndTruncation(file);
-    const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(file);
-    if (!attributes) {
-      if (kernel && is_truncation) kernel->RecordFailedChange();
-      return request.ReplyError(ConvertToErrno(attributes.error().code));
-    }
-    const auto send = [&](const FileAttributes& sent) {
-      if (sent.type == FileType::kRegular) request.mount().files.RecordSizeReply(file, request.GetThreadId());
-      SendAttributes(request, sent);
-    };
-    if (!kernel) return send(*attributes);
-    request.mount().files.RecordPermissions(*attributes);
-    // The agent's own change counts only when its call has returned.
-    if (!IsFromAgent(request)) request.mount().files.Find(file)->permissions->is_applied = true;
-    send(kernel->AdjustAttributes(request.GetThreadId(), *attributes, is_truncation));
+  if (is_truncation) request.mount().read_cache.EndTruncation(file);
+  const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(file);
+  if (!attributes) {
+    if (kernel && is_truncation) kernel->RecordFailedChange();
+    return request.ReplyError(ConvertToErrno(attributes.error().code));
+  }
+  const auto send = [&](const FileAttributes& sent) {
+    if (sent.type == FileType::kRegular) request.mount().files.RecordSizeReply(file, request.GetThreadId());
+    SendAttributes(request, sent);
+  };
+  if (!kernel) return send(*attributes);
+  request.mount().files.RecordPermissions(*attributes);
+  // The agent's own change counts only when its call has returned.
+  if (!IsFromAgent(request)) request.mount().files.Find(file)->permissions->is_applied = true;
+  send(kernel->AdjustAttributes(request.GetThreadId(), *attributes, is_truncation));
 }
 
 // Times outside the years 1678 to 2262 are clamped, as on other file systems.
@@ -345,8 +345,8 @@ void Truncate(const KernelRequest& request, FileId file, const struct stat& valu
   request.mount().read_cache.BeginTruncation(file);
   const std::shared_ptr<KernelFile> first_kernel = request.mount().files.FindKernelFile(file);
   auto done = [request, file, size, values, fields, first_kernel,
-               event_count = first_kernel ? first_kernel->event_count()
-                                            : 0](const Result<FileAttributes>& attributes) {
+               event_count =
+                   first_kernel ? first_kernel->event_count() : 0](const Result<FileAttributes>& attributes) {
     if (!attributes) return ReplyChangedAttributes(request, file, /*is_truncation=*/true, attributes);
     if (size == 0) request.mount().files.TakeUnreportedError(file);  // The lost data would be gone too.
     Task change = [request, file, values, fields, attributes] {
@@ -354,7 +354,8 @@ void Truncate(const KernelRequest& request, FileId file, const struct stat& valu
     };
     const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(file);
     if (!kernel) return change();
-    kernel->EndTruncation(kernel != first_kernel || kernel->event_count() != event_count, size, request.options(), std::move(change));
+    kernel->EndTruncation(kernel != first_kernel || kernel->event_count() != event_count, size,
+                          request.options(), std::move(change));
   };
   TruncateUnderOwnerLocks(request, file, handle, size, std::move(done));
 }
@@ -394,8 +395,12 @@ void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values,
       return ClearSetIdBitsForWriter(self, handle, [=] { Truncate(self, file, values, fields, handle); });
     CheckRemoteExecution(self, file, [=] { Truncate(self, file, values, fields, /*handle=*/nullptr); });
   };
-  WaitForOwnClosedLocks(request, file, SelectLocksOfThread(request.GetThreadId()),
-                        request.MakeContinuation<void>(truncate));
+  Task start = [request, file, truncate] {
+    WaitForOwnClosedLocks(request, file, SelectLocksOfThread(request.GetThreadId()),
+                          request.MakeContinuation<void>(truncate));
+  };
+  const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(file);
+  kernel ? kernel->WaitForProbes(std::move(start)) : start();
 }
 
 void GetUsage(fuse_req_t request, fuse_ino_t node) {

@@ -301,7 +301,8 @@ void Read(fuse_req_t raw_request, fuse_ino_t, size_t size, off_t offset, fuse_fi
       Task read = [=, &handle] { ServeDirectRead(self, handle, offset, size, info); };
       const std::shared_ptr<KernelFile> kernel = handle.kernel.lock();
       // Otherwise the kernel has written the stores to the range back.
-      const bool may_have_stores = !self.mount().agent.traits().syncs_pages_for_direct_io && !handle.uses_generic_io && kernel->FindMappableHandle();
+      const bool may_have_stores = !self.mount().agent.traits().syncs_pages_for_direct_io &&
+                                   !handle.uses_generic_io && kernel->FindMappableHandle();
       may_have_stores ? kernel->DropPages({uint64_t(offset), offset + size}, std::move(read)) : read();
     });
   };
@@ -344,15 +345,18 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
   void Start() {
     WaitForOwnClosedLocks(request_, handle_->id, SelectLocksOfMappings(request_.mount(), handle_->id),
                           [self = shared_from_this()](const Result<void>& released) {
-                            released ? self->VerifyMappingLocks(&WriteBack::SelectChanges) : self->Reply(released);
+                            released ? self->VerifyMappingLocks(&WriteBack::SelectChanges)
+                                     : self->Reply(released);
                           });
   }
 
  private:
   void VerifyMappingLocks(void (WriteBack::*send)()) {
-    handle_->file->VerifyOwnerLocks(
-        SelectLocksOfMappings(request_.mount(), handle_->id), /*adopts_locks=*/false, request_.options(),
-        [self = shared_from_this(), send](const Result<void>& verified) { verified ? self->VerifyOpenerLocks(send) : self->Reply(verified); });
+    handle_->file->VerifyOwnerLocks(SelectLocksOfMappings(request_.mount(), handle_->id),
+                                    /*adopts_locks=*/false, request_.options(),
+                                    [self = shared_from_this(), send](const Result<void>& verified) {
+                                      verified ? self->VerifyOpenerLocks(send) : self->Reply(verified);
+                                    });
   }
 
   // The kernel does not say who has made the stores, so they count as those of the descriptor's opener.
@@ -371,7 +375,8 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
   void SelectChanges() {
     const bool has_many_runs =
         changes_.size() > kMaxRunsPerPage * DivideRoundingUp(data_.size(), size_t(getpagesize()));
-    are_pages_current_ && (has_many_runs || SplitsWord(changes_)) ? SendJoinedChanges(/*attempt_number=*/1) : SendChanges();
+    are_pages_current_ && (has_many_runs || SplitsWord(changes_)) ? SendJoinedChanges(/*attempt_number=*/1)
+                                                                  : SendChanges();
   }
 
   void SendChanges(size_t first_index = 0) {
@@ -380,26 +385,25 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
         std::span(changes_).subspan(first_index, count),
         WriteCondition{.may_replace_any_data = true,
                        .keeps_size = true,
-                       .is_fencing_lock = SelectLocksOfMappings(request_.mount(), handle_->id), .is_dirty_page = true},
+                       .is_fencing_lock = SelectLocksOfMappings(request_.mount(), handle_->id),
+                       .is_dirty_page = true},
         request_.options(),
         [self = shared_from_this(), end_index = first_index + count](const Result<void>& written) {
           written&& end_index < self->changes_.size() ? self->SendChanges(end_index) : self->Finish(written);
         });
   }
 
-  // The storage servers refuse the unchanged bytes if they arrive after the lease has ended and another client
-  // has written.
+  // The storage servers refuse the unchanged bytes if they arrive after the lease has ended and another
+  // client has written.
   void SendJoinedChanges(uint32_t attempt_number) {
-    if (!are_pages_current_() || attempt_number > kMaxJoinedAttemptCount)
-      return SendChanges();
-    handle_->file->WriteBack(JoinExtents(changes_, getpagesize()),
-                             WriteCondition{.is_cache_current = are_pages_current_, .keeps_size = true, .is_dirty_page = true},
-                             request_.options(),
-                             [self = shared_from_this(), attempt_number](const Result<void>& written) {
-                               if (written || written.error().code != ErrorCode::kAlreadyExists)
-                                 return self->Finish(written);
-                               self->SendJoinedChanges(attempt_number + 1);
-                             });
+    if (!are_pages_current_() || attempt_number > kMaxJoinedAttemptCount) return SendChanges();
+    handle_->file->WriteBack(
+        JoinExtents(changes_, getpagesize()),
+        WriteCondition{.is_cache_current = are_pages_current_, .keeps_size = true, .is_dirty_page = true},
+        request_.options(), [self = shared_from_this(), attempt_number](const Result<void>& written) {
+          if (written || written.error().code != ErrorCode::kAlreadyExists) return self->Finish(written);
+          self->SendJoinedChanges(attempt_number + 1);
+        });
   }
 
   // The kernel chooses the handle by the inode, so the stores may have been made through any writable one.
@@ -426,7 +430,8 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
 
   // No other client has pages, so this need not wait for the announcement.
   void Reply(const Result<void>& written) {
-    written ? void(fuse_reply_write(request_.get(), data_.size())) : request_.ReplyError(ConvertToErrno(written.error().code));
+    written ? void(fuse_reply_write(request_.get(), data_.size()))
+            : request_.ReplyError(ConvertToErrno(written.error().code));
     kernel_->pages().EndWriteBack(offset_, data_.view(), written.has_value());
   }
 
@@ -448,7 +453,7 @@ struct KernelWrite {
   uint64_t offset = 0;
   int open_flags = 0;
   Buffer data;
-  bool is_at_end = false;    // At its arrival.
+  bool is_at_end = false;              // At its arrival.
   std::shared_ptr<void> filled_pages;  // See KernelFile::TrackFilledPages.
 };
 
@@ -459,13 +464,15 @@ enum class WritePosition : uint8_t {
   kProbablyEnd,  // The same, but the write also fails if another client has changed the size in any way.
 };
 
-void SendWrite(const KernelWrite& write, KernelFile& kernel, WritePosition position, const KernelFile::Write& record) {
+void SendWrite(const KernelWrite& write, KernelFile& kernel, WritePosition position,
+               const KernelFile::Write& record) {
   const auto& [request, handle, offset, open_flags, data, is_at_end, filled_pages] = write;
   if ((open_flags & O_APPEND) != 0) handle->is_appending = true;  // It may have been set by fcntl.
   handle->writing_thread_id = request.GetThreadId();
   if (position == WritePosition::kEnd) handle->append_end = offset + data.size();
   const auto prefix = position == WritePosition::kEnd ? std::make_shared<ByteRange>() : nullptr;
-  const auto end_write = [write, prefix, kernel = kernel.shared_from_this(), record](const Result<uint64_t>& real_offset) {
+  const auto end_write = [write, prefix, kernel = kernel.shared_from_this(),
+                          record](const Result<uint64_t>& real_offset) {
     std::optional<ByteRange> written;
     if (real_offset) written = {*real_offset, *real_offset + write.data.size()};
     if (!real_offset && prefix && prefix->end > prefix->begin) written = *prefix;
@@ -516,8 +523,11 @@ void SendWrite(const KernelWrite& write, KernelFile& kernel, WritePosition posit
 }
 
 void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition position) {
-  kernel.BeginWrite(write.request.GetThreadId(), write.offset, write.data.size(), position == WritePosition::kEnd,
-                    [write, &kernel, position](const KernelFile::Write& record) { SendWrite(write, kernel, position, record); });
+  kernel.BeginWrite(write.request.GetThreadId(), write.offset, write.data.size(),
+                    position == WritePosition::kEnd,
+                    [write, &kernel, position](const KernelFile::Write& record) {
+                      SendWrite(write, kernel, position, record);
+                    });
 }
 
 // The kernel would set the file position near the unbounded size, and no reply can change that. So the call
@@ -646,11 +656,16 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
   }
   request.DelayCancellation(kWriteCancellationDelay);
   AdoptWriterJob(request, handle);
-  const KernelWrite write{request,     handle, static_cast<uint64_t>(offset),
-                          info->flags, data,   kernel->IsKernelEnd(offset),
+  const KernelWrite write{request,
+                          handle,
+                          static_cast<uint64_t>(offset),
+                          info->flags,
+                          data,
+                          kernel->IsKernelEnd(offset),
                           std::move(filled_pages)};
   VerifyOwnerLocks(request, *handle, SelectLocksOfThread(request.GetThreadId(), info->lock_owner), [write] {
-    ClearSetIdBitsForWriter(write.request, write.handle, [write] { ResolveWritePosition(write, /*attempt_number=*/1); });
+    ClearSetIdBitsForWriter(write.request, write.handle,
+                            [write] { ResolveWritePosition(write, /*attempt_number=*/1); });
   });
 }
 
@@ -718,8 +733,9 @@ class RangeCopy : public std::enable_shared_from_this<RangeCopy> {
   }
 
   void WriteChunk(const Buffer& data) {
-    kernel_->BeginWrite(request_.GetThreadId(), destination_.offset + copied_length_, data.size(), /*is_append=*/false,
-                        [self = shared_from_this(), data](const KernelFile::Write& write) { self->SendChunk(data, write); });
+    kernel_->BeginWrite(
+        request_.GetThreadId(), destination_.offset + copied_length_, data.size(), /*is_append=*/false,
+        [self = shared_from_this(), data](const KernelFile::Write& write) { self->SendChunk(data, write); });
   }
 
   void SendChunk(const Buffer& data, const KernelFile::Write& write) {
@@ -727,16 +743,17 @@ class RangeCopy : public std::enable_shared_from_this<RangeCopy> {
         write.offset, data.view(), request_.options(),
         [this, self = shared_from_this(), data, write](const Result<void>& written) {
           RecordWrite(request_.mount(), destination_.handle);
-          kernel_->EndWrite(
-              write, written ? std::optional(ByteRange{write.offset, write.end}) : std::nullopt, [this, self, write, written] {
-                if (!written) return Finish(ConvertToErrno(written.error().code));
-                copied_length_ += write.end - write.offset;
-                // A copy within a file must not read what its own write has added.
-                const bool is_ended =
-                    copied_length_ == length_ || source_.handle->id == destination_.handle->id ||
-                    kernel_->ShouldEndCopy() || ReadProcessStatus(request_.GetThreadId()).is_being_killed;
-                is_ended ? Finish(0) : ReadChunk();
-              });
+          kernel_->EndWrite(write, written ? std::optional(ByteRange{write.offset, write.end}) : std::nullopt,
+                            [this, self, write, written] {
+                              if (!written) return Finish(ConvertToErrno(written.error().code));
+                              copied_length_ += write.end - write.offset;
+                              // A copy within a file must not read what its own write has added.
+                              const bool is_ended = copied_length_ == length_ ||
+                                                    source_.handle->id == destination_.handle->id ||
+                                                    kernel_->ShouldEndCopy() ||
+                                                    ReadProcessStatus(request_.GetThreadId()).is_being_killed;
+                              is_ended ? Finish(0) : ReadChunk();
+                            });
         });
   }
 
@@ -779,16 +796,21 @@ void CopyRange(fuse_req_t raw_request, fuse_ino_t, off_t source_offset, fuse_fil
 void ExtendFile(const KernelRequest& request, const MountHandle& handle, uint64_t end) {
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(handle.id);
   // It acts as an empty write at `end`.
-  kernel->BeginWrite(request.GetThreadId(), end, /*length=*/0, /*is_append=*/false, [=, &handle](const KernelFile::Write& allocation) {
-    request.mount().read_cache.BeginTruncation(handle.id);
-    handle.file->Truncate(end, /*grow_only=*/true, request.options(), [=, file = handle.id](const Result<FileAttributes>& attributes) {
-        const int error_number = attributes ? 0 : ConvertToErrno(attributes.error().code);
-        kernel->EndWrite(allocation, attributes ? std::optional(ByteRange{end, end}) : std::nullopt, [request, file, error_number] {
-          request.mount().read_cache.EndTruncation(file);
-          request.ReplyError(error_number);
-        });
+  kernel->BeginWrite(
+      request.GetThreadId(), end, /*length=*/0, /*is_append=*/false,
+      [=, &handle](const KernelFile::Write& allocation) {
+        request.mount().read_cache.BeginTruncation(handle.id);
+        handle.file->Truncate(
+            end, /*grow_only=*/true, request.options(),
+            [=, file = handle.id](const Result<FileAttributes>& attributes) {
+              const int error_number = attributes ? 0 : ConvertToErrno(attributes.error().code);
+              kernel->EndWrite(allocation, attributes ? std::optional(ByteRange{end, end}) : std::nullopt,
+                               [request, file, error_number] {
+                                 request.mount().read_cache.EndTruncation(file);
+                                 request.ReplyError(error_number);
+                               });
+            });
       });
-  });
 }
 
 void Allocate(fuse_req_t raw_request, fuse_ino_t, int mode, off_t offset, off_t length,

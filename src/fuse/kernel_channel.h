@@ -63,7 +63,7 @@ class KernelChannel {
   uint64_t received_count_ = 0;
   std::deque<std::pair<uint64_t, Task>> queue_waiters_;  // With `received_count_` at the start of each wait.
   std::deque<std::pair<uint64_t, Task>> write_back_waiters_;
-  Buffer buffer_;                                        // That of libfuse 3.14 has room for only 1 MiB.
+  Buffer buffer_;  // That of libfuse 3.14 has room for only 1 MiB.
   std::string init_request_;
   bool is_resumed_ = false;
   bool is_initialized_ = false;  // libfuse has answered FUSE_INIT.

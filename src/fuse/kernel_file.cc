@@ -8,6 +8,9 @@ namespace {
 
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kExpiryPollInterval = 1ms;
+constexpr Duration kProbePollInterval = 200us;
+// After this time the size grows anyway, and the reads that a probe could damage fail.
+constexpr Duration kMaxProbeWait = 1s;
 constexpr size_t kMaxDescriptorThreadCount = 16;
 // Writers wait for the refresh, and the leader ends all of this mount's leases after kFileLeaseDuration.
 constexpr Duration kOptionalRefreshTimeout = 1500ms;
@@ -20,8 +23,8 @@ KernelFile::KernelFile(KernelFileContext& context, const FileAttributes& attribu
       leases_(context.client.GetLeaseClient()),
       file_{attributes.inode},
       attributes_(attributes),
-      size_(context, *this, file_, kernel_size == kUnboundedSize ? SizeState::kUnbounded : SizeState::kUnchecked,
-            attributes.size),
+      size_(context, *this, file_,
+            kernel_size == kUnboundedSize ? SizeState::kUnbounded : SizeState::kUnchecked, attributes.size),
       is_size_known_(kernel_size == attributes.size) {}
 
 bool KernelFile::HasHandle(bool (*predicate)(const MountHandle&)) const {
@@ -250,7 +253,7 @@ void KernelFile::Advance() {
 
 void KernelFile::FinishStep() {
   const auto self = shared_from_this();
-  is_acquiring_ = is_refreshing_ = false;
+  is_acquiring_ = is_refreshing_ = is_growth_delayed_ = false;
   for (Task& done : std::exchange(current_step_waiters_, {})) done();
   is_busy_ = false;
   ScheduleLeaseAttempt();
@@ -261,6 +264,7 @@ void KernelFile::FinishStep() {
 
 void KernelFile::GiveUpLease() {
   is_refreshing_ = true;
+  is_growth_delayed_ = false;
   DropPages(kWholeFile, [this] {
     size_.WaitForAccesses([this, self = shared_from_this()] {
       if (HasLease() && NeedsLease() && !has_failed_size_query_) return Refresh();
@@ -351,31 +355,39 @@ void KernelFile::RefreshAndThen(Task done) {
 
 void KernelFile::Refresh() {
   is_refreshing_ = true;
+  is_growth_delayed_ = false;
   std::exchange(has_outdated_pages_, false) ? DropPages(kWholeFile, [this] { QuerySize(); }) : QuerySize();
 }
 
 void KernelFile::QuerySize() {
   written_end_ = 0;
   if (handles_.empty()) return FinishStep();
-  handles_.back()->file->Stat(
-      {NeedsLease() ? kLeaderUnreachableTime : kOptionalRefreshTimeout},
-      [this, self = shared_from_this(), own_change_count = own_change_count_,
-       generation = lease_generation_](Result<FileAttributes> attributes) {
-        if (attributes) {
-          attributes_ = *attributes;
-          return ReplaceSize(attributes->size, own_change_count, generation);
-        }
-        if (ClassifyError(attributes.error().code) == ErrorClass::kPermanent) return HandleLostHandle();
-        if (HasLease() && (NeedsLease() || !policy_.IsIdle(GetTime()))) return QuerySize();
-        has_failed_size_query_ = true;
-        GiveUpLease();
-      });
+  handles_.back()->file->Stat({NeedsLease() ? kLeaderUnreachableTime : kOptionalRefreshTimeout},
+                              [this, self = shared_from_this(), own_change_count = own_change_count_,
+                               generation = lease_generation_](Result<FileAttributes> attributes) {
+                                if (attributes) {
+                                  attributes_ = *attributes;
+                                  return ReplaceSize(attributes->size, own_change_count, generation);
+                                }
+                                if (ClassifyError(attributes.error().code) == ErrorClass::kPermanent)
+                                  return HandleLostHandle();
+                                if (HasLease() && (NeedsLease() || !policy_.IsIdle(GetTime())))
+                                  return QuerySize();
+                                has_failed_size_query_ = true;
+                                GiveUpLease();
+                              });
 }
 
 void KernelFile::ReplaceSize(uint64_t queried_size, uint64_t own_change_count, uint64_t lease_generation) {
   if (lease_generation != lease_generation_ || !HasLease()) return FinishStep();
   if (own_change_count != own_change_count_) return QuerySize();
   const uint64_t new_size = std::max(queried_size, written_end_);
+  // The writes that have made the file grow are not acknowledged before this step ends.
+  if (new_size > size() && IsExact() && size_.IsClearingBytes() && !std::exchange(is_growth_delayed_, true)) {
+    ScheduleProgress();
+    return WaitForProbes([this] { size_.IsClearingBytes() ? QuerySize() : Refresh(); });
+  }
+  is_growth_delayed_ = false;
   // The last page ends in zeros, and the kernel clears that part again at each write-back.
   const ByteRange tail = AlignToPages({std::min(new_size, size()), UINT64_MAX});
   if (new_size != size() && pages_.MayHavePages(tail))
@@ -390,8 +402,20 @@ void KernelFile::ReplaceSize(uint64_t queried_size, uint64_t own_change_count, u
   size_.Apply([self = shared_from_this()] { self->FinishStep(); });
 }
 
+void KernelFile::WaitForProbes(Task done) { WaitForProbesUntil(GetTime() + kMaxProbeWait, std::move(done)); }
+
+void KernelFile::WaitForProbesUntil(TimePoint deadline, Task done) {
+  if (!size_.IsClearingBytes() || GetTime() >= deadline) return done();
+  context_.executor.ScheduleAfter(kProbePollInterval,
+                                  [self = shared_from_this(), deadline, done = std::move(done)]() mutable {
+                                    self->WaitForProbesUntil(deadline, std::move(done));
+                                  });
+}
+
+// A write that may extend the file changes all pages past its offset.
 bool KernelFile::MayLowerSize() const {
-  return IsExact() && !is_refreshing_ && !IsTruncating() && !is_copying_ && reader_.AreLastReadsFetched();
+  return IsExact() && (!is_refreshing_ || is_growth_delayed_) && !is_copying_ &&
+         !IsChanging({UINT64_MAX - 1, UINT64_MAX}) && reader_.AreLastReadsFetched();
 }
 
 std::vector<uint32_t> KernelFile::ListDescriptorThreads() const {
@@ -486,11 +510,12 @@ void KernelFile::PrepareAttributeReply(uint32_t thread_id, const CallOptions& op
 
 // The caller of stat gets `size` even if the kernel discards the reply, and may go on to map those bytes.
 void KernelFile::WaitForKernelSize(uint64_t size, Task done) {
-  const bool is_expiring = !handles_.empty() && NeedsSize() &&
-                           (context_.running_expiry_count != 0 ||
-                            (size_.state() == SizeState::kExact && !leases_.IsValid()));
-  if (!HasLease() ? !is_expiring : IsExact() && size <= size_.size() && size_.Reaches(size) &&
-                                       (!size_.MayBeTooLarge() || size_.HasFailed())) {
+  const bool is_expiring =
+      !handles_.empty() && NeedsSize() &&
+      (context_.running_expiry_count != 0 || (size_.state() == SizeState::kExact && !leases_.IsValid()));
+  if (!HasLease() ? !is_expiring
+                  : IsExact() && size <= size_.size() && size_.Reaches(size) &&
+                        (!size_.MayBeTooLarge() || size_.HasFailed())) {
     return done();
   }
   const auto self = shared_from_this();

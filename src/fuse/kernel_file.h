@@ -57,6 +57,8 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   // Runs `done` once IsExact holds or `options` is cancelled, or no client can change the file because
   // the cluster has no leader. `thread_id` waits for a reply meanwhile.
   void WaitUntilExact(uint32_t thread_id, const CallOptions& options, Task done);
+  // Runs `done` when the file may grow, because no probe will clear the bytes past its size any more.
+  void WaitForProbes(Task done);
   // Gives the lease up unless something needs it, and then runs `done`.
   void RequestUnboundedSize(Task done);
 
@@ -85,8 +87,8 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   // Returns null unless the pages were read under the exclusive lease, and otherwise a function that returns
   // whether that has lasted.
   std::function<bool()> WatchPages();
-  // For a write that has copied `data` to the kernel's pages, which no lease covers. Hold the result until the
-  // reply, because the kernel may keep a partly filled last page locked that long.
+  // For a write that has copied `data` to the kernel's pages, which no lease covers. Hold the result until
+  // the reply, because the kernel may keep a partly filled last page locked that long.
   std::shared_ptr<void> TrackFilledPages(uint64_t offset, std::string_view data);
   // Runs `write`, which must change `range` without the kernel, while the range has no pages.
   void BypassPages(ByteRange range, absl::AnyInvocable<void(Callback<void>)> write, Callback<void> done);
@@ -137,7 +139,9 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   // `unaffected_count` of the file's handles belong to the caller, or cannot make a page dirty.
   bool TryBeginCopy(size_t unaffected_count);
   // Whether something waits for the end of the copy.
-  bool ShouldEndCopy() const { return !step_waiters_.empty() || !exact_waiters_.empty() || !reader_.IsIdle(); }
+  bool ShouldEndCopy() const {
+    return !step_waiters_.empty() || !exact_waiters_.empty() || !reader_.IsIdle();
+  }
   // The reply must be sent in the same task.
   void EndCopy(uint32_t thread_id);
 
@@ -173,6 +177,7 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   // Continues QuerySize with its result, unless `own_change_count_` or `lease_generation_` has changed.
   void ReplaceSize(uint64_t size, uint64_t own_change_count, uint64_t lease_generation);
   void FinishStep();
+  void WaitForProbesUntil(TimePoint deadline, Task done);
   void RefreshAndThen(Task done);
   void RunExactWaiters();
   // Runs `done` once the kernel's size has reached `size`, or a later truncation has replaced it.
@@ -187,6 +192,7 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   void HandleRecall(NoticeCallback done);
   // The file may have changed under the pages.
   void OutdatePages();
+  Write RegisterWrite(uint32_t thread_id, uint64_t offset, uint64_t length, bool is_append);
   bool HasBlockedWriter(uint32_t running_thread_id) const;
 
   bool MayLowerSize() const override;
@@ -218,7 +224,8 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
 
   bool is_busy_ = false;
   bool is_acquiring_ = false;
-  bool is_refreshing_ = false;  // Until `size` is current.
+  bool is_refreshing_ = false;      // Until `size` is current.
+  bool is_growth_delayed_ = false;  // Pages are served at the old size, because a probe may wait for them.
   bool is_copying_ = false;
   bool has_failed_size_query_ = false;  // The last one.
   bool needs_refresh_ = false;

@@ -36,8 +36,8 @@ PageReader::Access KernelFile::GetPageAccess() const {
   if (is_copying_) return PageReader::Access::kNone;
   if (is_handle_lost_) return PageReader::Access::kLost;
   if (!HasLease()) return IsFrozenByOutage() ? PageReader::Access::kUnleased : PageReader::Access::kNone;
-  return IsExact() && !IsRefreshing() && HasPageLease() ? PageReader::Access::kLeased
-                                                        : PageReader::Access::kNone;
+  return IsExact() && (!IsRefreshing() || is_growth_delayed_) && HasPageLease() ? PageReader::Access::kLeased
+                                                                                : PageReader::Access::kNone;
 }
 
 bool KernelFile::IsChanging(ByteRange range) const {
@@ -53,22 +53,22 @@ void KernelFile::RequestPageLease() {
   if (reader_.IsIdle() || !IsExact() || IsTruncating() || HasPageLease() || !page_lease_.MayRequest()) return;
   const std::shared_ptr<MountHandle> mappable = FindMappableHandle();
   const std::shared_ptr<FileHandle> file = (mappable ? mappable : handles_.back())->file;
-  file->AcquirePageLease(
-      mappable != nullptr, [this, self = shared_from_this(), file,
-                            number = page_lease_.BeginRequest(mappable != nullptr)](const Result<void>& granted) {
-        const bool is_current = number == page_lease_.request_number();
-        if (!page_lease_.HandleGrant(number, granted.has_value())) {
-          // The next step finds out whether the leader refuses all handles.
-          if (!granted && is_current && HasLease()) RecordFailedChange();
-          return ScheduleProgress();
-        }
-        granted_read_count_ = reader_.read_count();
-        is_use_scheduled_ = false;
-        ScheduleLeaseUse(kMaxPageReadTime);
-        ScheduleProgress();
-        // The recalled writes may not have been announced yet.
-        if (is_shared_) RefreshAndThen([] {});
-      });
+  file->AcquirePageLease(mappable != nullptr, [this, self = shared_from_this(), file,
+                                               number = page_lease_.BeginRequest(mappable != nullptr)](
+                                                  const Result<void>& granted) {
+    const bool is_current = number == page_lease_.request_number();
+    if (!page_lease_.HandleGrant(number, granted.has_value())) {
+      // The next step finds out whether the leader refuses all handles.
+      if (!granted && is_current && HasLease()) RecordFailedChange();
+      return ScheduleProgress();
+    }
+    granted_read_count_ = reader_.read_count();
+    is_use_scheduled_ = false;
+    ScheduleLeaseUse(kMaxPageReadTime);
+    ScheduleProgress();
+    // The recalled writes may not have been announced yet.
+    if (is_shared_) RefreshAndThen([] {});
+  });
 }
 
 void KernelFile::ScheduleLeaseUse(Duration delay) {
@@ -158,7 +158,8 @@ void KernelFile::BypassPages(ByteRange range, absl::AnyInvocable<void(Callback<v
     self->ScheduleProgress();
     done(written);
   };
-  DropPages(range, [write = std::move(write), finish = std::move(finish)]() mutable { write(std::move(finish)); });
+  DropPages(range,
+            [write = std::move(write), finish = std::move(finish)]() mutable { write(std::move(finish)); });
 }
 
 }  // namespace fairfs

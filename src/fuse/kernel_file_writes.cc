@@ -7,6 +7,15 @@ namespace fairfs {
 void KernelFile::BeginWrite(uint32_t thread_id, uint64_t offset, uint64_t length, bool is_append,
                             absl::AnyInvocable<void(Write)> start) {
   size_.RecordRequest(thread_id);
+  Task begin = [=, this, start = std::move(start)]() mutable {
+    const Write write = RegisterWrite(thread_id, offset, length, is_append);
+    DropPages(write.changed_pages, [write, start = std::move(start)]() mutable { start(write); });
+  };
+  is_append || offset + length > size() ? WaitForProbes(std::move(begin)) : begin();
+}
+
+KernelFile::Write KernelFile::RegisterWrite(uint32_t thread_id, uint64_t offset, uint64_t length,
+                                            bool is_append) {
   policy_.RecordWrite(GetTime());
   const uint64_t end = offset + length;
   const bool may_grow = is_append || end > size();
@@ -21,7 +30,7 @@ void KernelFile::BeginWrite(uint32_t thread_id, uint64_t offset, uint64_t length
   reader_.DiscardData(write.changed_pages);
   if (write.is_extending && (policy_.has_parallel_writers() || CountWritableHandles() >= kMinCrowdSize))
     AllowParallelWrites();
-  DropPages(write.changed_pages, [write, start = std::move(start)]() mutable { start(write); });
+  return write;
 }
 
 void KernelFile::EndWrite(const Write& write, std::optional<ByteRange> written, Task send_reply) {
@@ -33,8 +42,10 @@ void KernelFile::EndWrite(const Write& write, std::optional<ByteRange> written, 
   // A size that was queried meanwhile may precede the write, or follow a later truncation.
   const bool is_overtaken = write.event_count != event_count_;
   // A copy is the running step, so the notices during it cause a query afterwards.
-  const bool needs_query = written && HasLease() && !is_copying_ && (!is_in_place || (is_overtaken && end > size()));
-  if (is_in_place && !needs_query) written_end_ = std::max(written_end_, is_overtaken && HasLease() && !is_copying_ ? 0 : end);
+  const bool needs_query =
+      written && HasLease() && !is_copying_ && (!is_in_place || (is_overtaken && end > size()));
+  if (is_in_place && !needs_query)
+    written_end_ = std::max(written_end_, is_overtaken && HasLease() && !is_copying_ ? 0 : end);
   if (is_overtaken && is_in_place && !needs_query) ++own_change_count_;
   if (!written) RecordFailedChange();
   Task finish = [this, self = shared_from_this(), write, end, is_overtaken,
@@ -85,7 +96,8 @@ void KernelFile::EndTruncation(bool is_overtaken, uint64_t size, const CallOptio
   is_overtaken = is_overtaken && size_.state() == SizeState::kExact && !handles_.empty();
   RecordTruncation(is_overtaken ? size_.size() : size);
   if (!is_overtaken) return done();
-  handles_.back()->file->Stat(options, [this, self = shared_from_this(), query_count = query_count_, done = std::move(done)](Result<FileAttributes> attributes) mutable {
+  handles_.back()->file->Stat(options, [this, self = shared_from_this(), query_count = query_count_,
+                                        done = std::move(done)](Result<FileAttributes> attributes) mutable {
     if (!attributes) {
       RecordFailedChange();
     } else if (query_count == query_count_) {
@@ -102,7 +114,8 @@ bool KernelFile::MayBeAppend(uint64_t offset) const {
 }
 
 void KernelFile::ForgetReplacedSizes() {
-  if (IsUnbounded() ? leases_.IsValid() : IsExact() && size_.IsApplied()) size_.ForgetRetiredSizes(kWholeFile);
+  if (IsUnbounded() ? leases_.IsValid() : IsExact() && size_.IsApplied())
+    size_.ForgetRetiredSizes(kWholeFile);
 }
 
 bool KernelFile::TryBeginCopy(size_t unaffected_count) {

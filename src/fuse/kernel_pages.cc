@@ -65,7 +65,8 @@ void KernelPages::Invalidate(const std::shared_ptr<PendingDrop>& drop, ByteRange
       if (pending && pending->invalidations.remove(part) != 0) HandleInvalidationEnd(pending);
     });
     context_.kernel.InvalidatePages(
-        file_, *part, [&context = context_, is_mappable = is_mappable_, finish = std::move(finish)]() mutable {
+        file_, *part,
+        [&context = context_, is_mappable = is_mappable_, finish = std::move(finish)]() mutable {
           if (is_mappable) {
             --context.mapped_invalidation_count;
             context.mapped_invalidation_time = context.executor.GetTime();
@@ -79,7 +80,8 @@ void KernelPages::Invalidate(const std::shared_ptr<PendingDrop>& drop, ByteRange
 void KernelPages::HandleInvalidationEnd(const std::shared_ptr<PendingDrop>& drop) {
   if (!drop->invalidations.empty()) return;
   Task finish = lifetime_.Guard([this, weak_drop = std::weak_ptr(drop)] {
-    if (const std::shared_ptr<PendingDrop> pending = weak_drop.lock()) pending->has_queued_write_backs = false;
+    if (const std::shared_ptr<PendingDrop> pending = weak_drop.lock())
+      pending->has_queued_write_backs = false;
     FinishDrops();
   });
   is_mappable_ ? context_.kernel.WaitForQueuedWriteBacks(std::move(finish))
@@ -122,7 +124,8 @@ void KernelPages::EndWriteBack(uint64_t offset, std::string_view data, bool is_s
 std::vector<ByteRange> KernelPages::ListWriteBacksSince(TimePoint time, ByteRange range) const {
   std::vector<ByteRange> parts;
   for (const WriteBackRecord& record : write_back_history_) {
-    if (record.time >= time && DoOverlap(range, record.range)) parts.push_back(Intersect(range, record.range));
+    if (record.time >= time && DoOverlap(range, record.range))
+      parts.push_back(Intersect(range, record.range));
   }
   return parts;
 }

@@ -118,8 +118,8 @@ void KernelSize::SendRaise() {
 }
 
 void KernelSize::ScheduleProbe() {
-  const uint32_t exponent = std::min(change_ == Change::kRaising ? probe_count_ : running_probe_count_ - 1,
-                                     kMaxProbeDelayExponent);
+  const uint32_t exponent =
+      std::min(change_ == Change::kRaising ? probe_count_ : running_probe_count_ - 1, kMaxProbeDelayExponent);
   context_.executor.ScheduleAfter(kFirstProbeDelay * (1 << exponent),
                                   lifetime_.Guard([this, number = change_number_, count = probe_count_] {
                                     if (number == change_number_ && count == probe_count_) SendProbe();

@@ -44,6 +44,10 @@ class KernelSize {
   // Whether no path leads to the mount, so that the last attempt to lower the size has failed.
   bool HasFailed() const { return has_failed_ && MayBeTooLarge(); }
   bool HasRunningProbe() const { return running_probe_count_ != 0; }
+  // Whether a probe may yet apply `size`, or clear the bytes past the size that it has applied.
+  bool IsClearingBytes() const {
+    return change_ == Change::kLowering || lowest_probed_size_ != kUnboundedSize;
+  }
   // Whether a probe that has applied an earlier, smaller size may yet clear bytes below `end`.
   bool MayClearBytes(uint64_t end) const { return lowest_probed_size_ < std::min(end, size_); }
   // Whether the kernel may yet raise its size to the end of a write that a truncation has overtaken.
@@ -53,6 +57,8 @@ class KernelSize {
   void SetExact(uint64_t size, bool is_applied = false);
   void SetUnchecked() { state_ = SizeState::kUnchecked; }
   void SetUnbounded(bool is_applied_by_agent = false);
+  // Whether Apply would start a change now.
+  bool CanApply() const { return !Reaches(size_) || observer_.MayLowerSize(); }
   // Runs `done` once the kernel's size is not too small, and an attempt has ended to make it not too large.
   void Apply(Task done);
 

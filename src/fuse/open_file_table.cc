@@ -33,9 +33,11 @@ std::optional<Error> GetUnreportedError(const MountHandle& handle) {
                                                               : std::nullopt;
 }
 
-OpenFileTable::OpenFileTable(Executor& executor, ClientCore& client, KernelAgent& agent, KernelChannel& channel,
-                             MetadataCache& metadata, MountReadCache& read_cache)
-    : agent_(agent), control_(executor, agent, channel), context_{executor, client, control_, read_cache},
+OpenFileTable::OpenFileTable(Executor& executor, ClientCore& client, KernelAgent& agent,
+                             KernelChannel& channel, MetadataCache& metadata, MountReadCache& read_cache)
+    : agent_(agent),
+      control_(executor, agent, channel),
+      context_{executor, client, control_, read_cache},
       metadata_(metadata) {
   read_cache.SetOpenPredicate([this](FileId file) { return files_.contains(file); });
   executor.SchedulePeriodically(1s, [this] {
@@ -216,14 +218,12 @@ void OpenFileTable::ApplyPermissions(FileId file, Task done) {
   permissions->waiters.emplace_back(finish);
   if (std::exchange(permissions->is_applying, true)) return;
   ++permission_refresh_count_;
-  agent_.Send(
-      {.kind = AgentCommand::Kind::kRefreshPermissions,
-       .path = control_.CreateProbePath(file)},
-      [this, permissions](int64_t) {
-        --permission_refresh_count_;
-        permissions->is_applied = true;  // Another attempt would fail too.
-        for (const auto& waiter : std::exchange(permissions->waiters, {})) waiter();
-      });
+  agent_.Send({.kind = AgentCommand::Kind::kRefreshPermissions, .path = control_.CreateProbePath(file)},
+              [this, permissions](int64_t) {
+                --permission_refresh_count_;
+                permissions->is_applied = true;  // Another attempt would fail too.
+                for (const auto& waiter : std::exchange(permissions->waiters, {})) waiter();
+              });
 }
 
 DirectoryChange OpenFileTable::BeginDirectoryChange(FileId directory) {
@@ -298,8 +298,7 @@ void OpenFileTable::HandleNotice(const LeaseNotice& notice, NoticeCallback done)
   InvalidateAttributes(agent_.device(), notice.file.value);
   for (auto& descendants : cached_descendants_) {
     if (const auto node = descendants.extract(notice.file)) {
-      for (const FileId directory : node.mapped())
-        InvalidateAttributes(agent_.device(), directory.value);
+      for (const FileId directory : node.mapped()) InvalidateAttributes(agent_.device(), directory.value);
     }
   }
   EvictUnlessLinked(notice.file);

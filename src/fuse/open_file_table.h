@@ -63,8 +63,8 @@ std::optional<Error> GetUnreportedError(const MountHandle& handle);
 
 class OpenFileTable final : public LeaseCache {
  public:
-  OpenFileTable(Executor& executor, ClientCore& client, KernelAgent& agent, KernelChannel& channel, MetadataCache& metadata,
-                MountReadCache& read_cache);
+  OpenFileTable(Executor& executor, ClientCore& client, KernelAgent& agent, KernelChannel& channel,
+                MetadataCache& metadata, MountReadCache& read_cache);
 
   // These return null if the file is not open.
   MountFile* Find(FileId file);

@@ -1,5 +1,7 @@
 #include "fuse/page_reader.h"
 
+#include <spdlog/spdlog.h>
+
 #include "fuse/process_inspector.h"
 
 namespace fairfs {
@@ -28,8 +30,9 @@ void PageReader::DiscardData(ByteRange range) {
 }
 
 bool PageReader::HasReadsUpTo(uint64_t read_count) const {
-  return std::ranges::any_of(
-      reads_, [&](const auto& read) { return read->number <= read_count && !observer_.IsChanging(read->range); });
+  return std::ranges::any_of(reads_, [&](const auto& read) {
+    return read->number <= read_count && !observer_.IsChanging(read->range);
+  });
 }
 
 bool PageReader::AreLastReadsFetched() const {
@@ -41,7 +44,8 @@ bool PageReader::AreLastReadsFetched() const {
 
 // A page must not have bytes past the kernel's size, which a write-back would clear.
 uint64_t PageReader::GetFetchEnd(const Read& read, Access access) const {
-  return access == Access::kLeased ? std::clamp(size_.size(), read.range.begin, read.range.end) : read.range.end;
+  return access == Access::kLeased ? std::clamp(size_.size(), read.range.begin, read.range.end)
+                                   : read.range.end;
 }
 
 void PageReader::ContinueRead(const std::shared_ptr<Read>& read) {
@@ -59,10 +63,12 @@ void PageReader::ContinueRead(const std::shared_ptr<Read>& read) {
     read->access = Access::kNone;
     return observer_.HandleShortFile();
   }
-  // If that probe waits for this read, only an error releases the page. The kernel repeats a failed read-ahead.
+  // If that probe waits for this read, only an error releases the page. The kernel repeats a failed
+  // read-ahead.
   if (size_.MayClearBytes(read->range.end)) {
     if (TryDelay(read)) return;
-    return Finish(read, MakeError(ErrorCode::kIoError, "a probe of file {} may apply an old size", read->handle.id));
+    return Finish(
+        read, MakeError(ErrorCode::kIoError, "a probe of file {} may apply an old size", read->handle.id));
   }
   if (read->range.end <= size_.size() && size_.Reaches(read->range.end)) return Finish(read, read->data);
   AnswerLastRead(read);
@@ -71,7 +77,7 @@ void PageReader::ContinueRead(const std::shared_ptr<Read>& read) {
 void PageReader::AnswerLastRead(const std::shared_ptr<Read>& read) {
   const bool has_failed = size_.HasFailed() && std::exchange(read->has_applied_size, false);
   if (!size_.IsApplied() && !has_failed) {
-    if (size_.Reaches(size_.size()) && !AreLastReadsFetched()) return;
+    if (!size_.CanApply()) return;
     read->is_busy = read->has_applied_size = true;
     return size_.Apply(lifetime_.Guard([this, read] {
       read->is_busy = false;
@@ -121,6 +127,7 @@ bool PageReader::TryDelay(const std::shared_ptr<Read>& read) {
 
 void PageReader::Finish(const std::shared_ptr<Read>& read, Result<Buffer> data) {
   reads_.remove(read);
+  if (!data) spdlog::debug("a page read at offset {} fails: {}", read->range.begin, data.error().message);
   if (data) observer_.HandleNewPages(read->access);
   // The caller reads the kernel's size next.
   if (data && read->range.begin + data->size() < read->range.end) size_.RecordAccess(read->thread_id);

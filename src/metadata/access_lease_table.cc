@@ -61,7 +61,8 @@ void AccessLeaseTable::RemoveHolder(const LeaseHolder& holder) {
     const auto entry = files_by_client_.lower_bound({holder.client, FileId{}});
     if (entry == files_by_client_.end() || entry->first != holder.client) return;
     const FileId file = entry->second;
-    std::erase_if(files_.at(file).requests, [&](const Request& request) { return request.holder == &holder; });
+    std::erase_if(files_.at(file).requests,
+                  [&](const Request& request) { return request.holder == &holder; });
     EraseLease(file, holder.client);
   }
 }
@@ -83,7 +84,8 @@ void AccessLeaseTable::AddRights(FileId id, LeaseHolder& holder, AccessRights ri
 void AccessLeaseTable::EraseLease(FileId id, ClientId client) {
   LeasedFile& file = files_.at(id);
   if (auto node = file.leases.extract(client)) SetRights(file, node.mapped(), {});
-  if (std::ranges::none_of(file.requests, [&](const Request& other) { return other.holder->client == client; }))
+  if (std::ranges::none_of(file.requests,
+                           [&](const Request& other) { return other.holder->client == client; }))
     files_by_client_.erase({client, id});
   if (file.leases.empty() && file.requests.empty()) files_.erase(id);
   ScheduleRequests(id);
@@ -110,8 +112,8 @@ bool AccessLeaseTable::RecallConflicts(FileId id, LeasedFile& file, const Reques
 void AccessLeaseTable::Recall(FileId id, Lease& lease) {
   LeaseHolder& holder = *lease.holder;
   lease.recall = std::make_shared<NoticeBarrier>();
-  LeaseHolders::AddBarrier(holder, holders_.SendNotice(holder, {.file = id, .kind = NoticeKind::kRecallAccess}),
-                           lease.recall);
+  LeaseHolders::AddBarrier(
+      holder, holders_.SendNotice(holder, {.file = id, .kind = NoticeKind::kRecallAccess}), lease.recall);
   if (lease.rights.may_write) {
     const LeaseNotice drain{
         .file = id, .kind = NoticeKind::kDrainWrites, .purpose = DrainPurpose::kBufferedWrites};

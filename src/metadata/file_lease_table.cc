@@ -174,7 +174,9 @@ Result<LeaseGrant> FileLeaseTable::Execute(Operation& operation, const AcquireLe
              {.grant_number = ++last_grant_number_,
               .is_revoked = has_readers,
               .writer_count = writers_.CountHandles(request.file, client)});
-    return LeaseGrant{.number = last_grant_number_, .has_write = !has_readers, .may_write = access_leases_.TryGrantWriting(*holder, request.file)};
+    return LeaseGrant{.number = last_grant_number_,
+                      .has_write = !has_readers,
+                      .may_write = access_leases_.TryGrantWriting(*holder, request.file)};
   }
   FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
   if (holder == nullptr || !holder->is_caching || MayHaveUnknownWriter(*inode)) return LeaseGrant();
@@ -229,7 +231,10 @@ Result<TestLockReply> FileLeaseTable::Execute(Operation& operation, const TestLo
   }
   LeaseHolder* holder = holders_.FindRegistered(conflict->client);
   if (holder != nullptr && holder->is_caching) {
-    WaitForNotice(*holder, holders_.SendNotice(*holder, {.file = request.file, .kind = NoticeKind::kDrainWrites, .purpose = DrainPurpose::kClosedLocks, .lock = conflict->lock}));
+    WaitForNotice(*holder, holders_.SendNotice(*holder, {.file = request.file,
+                                                         .kind = NoticeKind::kDrainWrites,
+                                                         .purpose = DrainPurpose::kClosedLocks,
+                                                         .lock = conflict->lock}));
     reply.drained_holder = holder_tag;
   } else if (holder == nullptr && holders_.previous_term_barrier()->IsPending()) {
     // The next request finds the holder registered, so this tag must not be its own.
@@ -254,8 +259,11 @@ Result<EmptyReply> FileLeaseTable::Execute(Operation& operation, const CheckExec
   }
   for (LeaseHolder* holder : holders) {
     if (holder->client == operation.context.id.client) continue;
-    const DrainPurpose purpose = request.is_for_execution ? DrainPurpose::kWritableHandles : DrainPurpose::kExecution;
-    WaitForNotice(*holder, holders_.SendNotice(*holder, {.file = request.file, .kind = NoticeKind::kDrainWrites, .purpose = purpose}));
+    const DrainPurpose purpose =
+        request.is_for_execution ? DrainPurpose::kWritableHandles : DrainPurpose::kExecution;
+    WaitForNotice(*holder,
+                  holders_.SendNotice(
+                      *holder, {.file = request.file, .kind = NoticeKind::kDrainWrites, .purpose = purpose}));
   }
   return EmptyReply();
 }
@@ -408,7 +416,8 @@ void FileLeaseTable::RemoveLease(LeaseHolder& holder, FileId id, LeaseKind kind)
   const auto file = files_.find(id);
   if (file == files_.end()) return;
   lease_count_ -= file->second[kind].erase(&holder);
-  access_leases_.RemoveRights(holder, id, {.may_cache_pages = kind == LeaseKind::kContents, .may_write = kind == LeaseKind::kWrite});
+  access_leases_.RemoveRights(
+      holder, id, {.may_cache_pages = kind == LeaseKind::kContents, .may_write = kind == LeaseKind::kWrite});
   const auto& leases = file->second.leases;
   if (std::ranges::none_of(leases, [&](const auto& map) { return map.contains(&holder); }))
     holder.files.erase(id);
@@ -551,8 +560,10 @@ void FileLeaseTable::Notify(LeaseHolder& holder, FileId id, LeaseKind kind, Leas
   // A holder of kContents may have refreshed its cache for the pending notice before this change.
   if (lease.notice_sequence == 0 || kind == LeaseKind::kContents) {
     LeasedFile& file = files_.at(id);
-    lease.notice_sequence =
-holders_.SendNotice(holder, {.file = id, .kind = static_cast<NoticeKind>(kind), .is_crowded = IsCrowded(file.writer_count, file[LeaseKind::kContents].size())});
+    lease.notice_sequence = holders_.SendNotice(
+        holder, {.file = id,
+                 .kind = static_cast<NoticeKind>(kind),
+                 .is_crowded = IsCrowded(file.writer_count, file[LeaseKind::kContents].size())});
   }
   // A write-back may need a new segment, and its holder acknowledges only after the write-back.
   if (request_ && request_->client == holder.client && request_->sequence == 0) return;

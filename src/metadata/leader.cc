@@ -63,7 +63,8 @@ bool IsForOpenFile(const Message& message) {
       CloseRequest::kType,         GetSegmentsRequest::kType,  GetLastSegmentsRequest::kType,
       MoveSegmentRequest::kType,   SetLockRequest::kType,      TestLockRequest::kType,
       ReserveAppendRequest::kType, AcquireLeaseRequest::kType, DrainWritesRequest::kType,
-      RecordAccessRequest::kType,  SetBufferingRequest::kType, ListLocksRequest::kType, AcquireAccessRequest::kType};
+      RecordAccessRequest::kType,  SetBufferingRequest::kType, ListLocksRequest::kType,
+      AcquireAccessRequest::kType};
   return std::ranges::find(kTypes, message.type) != kTypes.end();
 }
 

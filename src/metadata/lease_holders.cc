@@ -213,9 +213,7 @@ bool LeaseHolders::MayLeaseInodes(const LeaseHolder& holder) const {
 uint64_t LeaseHolders::SendNotice(LeaseHolder& holder, LeaseNotice notice) {
   const uint64_t sequence = notice.sequence = ++holder.last_sequence;
   const bool is_first = sequence == holder.received_sequence + 1 || FindOldestLeaseNotice(holder) == nullptr;
-  holder.notices.emplace_hint(
-      holder.notices.end(), sequence,
-      PendingNotice{notice, executor_.GetTime()});
+  holder.notices.emplace_hint(holder.notices.end(), sequence, PendingNotice{notice, executor_.GetTime()});
   if (is_first) ScheduleTimer(holder);
   return sequence;
 }

@@ -60,7 +60,7 @@ struct LeaseGrant {
   bool has_contents = false;
   bool has_write = false;
   bool has_other_writers = false;  // With kContents: their writes will bring notices.
-  bool may_write = false;  // See AccessRights.
+  bool may_write = false;          // See AccessRights.
 };
 
 enum class NoticeKind : uint8_t {
@@ -83,7 +83,7 @@ enum class DrainPurpose : uint8_t {
   kClosedLocks,  // The unlocks of the descriptors that have been closed.
   kExecution,    // The releases of such descriptors. `is_retained` says whether the file is being executed.
   kWritableHandles,  // The same. `is_retained` says whether the file is open for writing.
-  kBufferedWrites,  // As kWrites, and also those in the write-behind buffer.
+  kBufferedWrites,   // As kWrites, and also those in the write-behind buffer.
 };
 
 struct LeaseNotice {
@@ -95,7 +95,7 @@ struct LeaseNotice {
   bool is_crowded = false;  // See kMinCrowdSize.
   DrainPurpose purpose = DrainPurpose::kWrites;
   std::optional<FileLock> lock;  // With kClosedLocks: only the unlocks of its owner count.
-  uint64_t request_number = 0;  // With kGrantAccess.
+  uint64_t request_number = 0;   // With kGrantAccess.
 };
 
 struct NoticeAcknowledgement {

@@ -6,8 +6,8 @@
 
 #include <cstring>
 
-#include "simulation/simulated_cluster.h"
 #include "mount_model/simulated_mount.h"
+#include "simulation/simulated_cluster.h"
 
 namespace fairfs {
 namespace {
@@ -15,8 +15,8 @@ namespace {
 enum class Fault : uint8_t { kNone, kDelays, kElections, kPauses };
 
 // The file starts with counters of 8 bytes. The writer appends and truncates nonzero bytes after them.
-constexpr uint64_t kSharedCounterOffset = 0;    // All mappers increment it.
-constexpr uint64_t kWrittenCounterOffset = 8;   // The writer sets it with write().
+constexpr uint64_t kSharedCounterOffset = 0;     // All mappers increment it.
+constexpr uint64_t kWrittenCounterOffset = 8;    // The writer sets it with write().
 constexpr uint64_t kFirstOwnCounterOffset = 16;  // One for each mapper.
 constexpr uint64_t kHeaderSize = 64;
 constexpr size_t kMapperCount = 2;
@@ -33,7 +33,8 @@ std::string EncodeCounter(uint64_t value) { return {reinterpret_cast<const char*
 // The first mounts map the file for writing, the next one maps it for reading, and the last one writes it.
 class PageLeaseRun {
  public:
-  PageLeaseRun(uint64_t seed, Fault fault) : fault_(fault), cluster_(seed, {.client_host_count = 1, .checks_durability = false}) {}
+  PageLeaseRun(uint64_t seed, Fault fault)
+      : fault_(fault), cluster_(seed, {.client_host_count = 1, .checks_durability = false}) {}
 
   void Run() {
     ASSERT_TRUE(cluster_.WaitUntilSettled() && cluster_.CreateFile(0));
@@ -65,7 +66,9 @@ class PageLeaseRun {
  private:
   using Done = std::function<void()>;
 
-  bool RunUntil(const std::function<bool()>& condition) { return cluster_.scheduler().RunUntil(condition, 60s); }
+  bool RunUntil(const std::function<bool()>& condition) {
+    return cluster_.scheduler().RunUntil(condition, 60s);
+  }
   Random& random() { return cluster_.random(); }
 
   void Repeat(SimulatedMount& mount, const std::function<void(const Done&)>& step) {
@@ -85,7 +88,8 @@ class PageLeaseRun {
     if (fault_ == Fault::kDelays) {
       cluster_.network().SetNoise(
           {.duplicate_probability = 0.05, .long_delay_probability = 0.02, .max_long_delay = 100ms});
-    } else if (MetadataHost* leader = cluster_.FindLeader(); leader != nullptr && fault_ == Fault::kElections) {
+    } else if (MetadataHost* leader = cluster_.FindLeader();
+               leader != nullptr && fault_ == Fault::kElections) {
       leader->Kill();
       cluster_.scheduler().RunFor(random().DrawDuration(100ms, 4s));
       leader->Start();
@@ -160,9 +164,9 @@ class PageLeaseRun {
       });
     }
     if (random().DrawChance(0.2)) {
-      size_ = random().DrawBetween(kHeaderSize, size_);
-      cluster_.client_hosts().front().Submit({.kind = OperationKind::kTruncate, .offset = size_}, kLongTimeout,
-                                             [&writer, done] { writer.executor().Post(done); });
+      size_ = random().DrawBetween(kHeaderSize, size_) / kWordSize * kWordSize;
+      cluster_.client_hosts().front().Submit({.kind = OperationKind::kTruncate, .offset = size_},
+                                             kLongTimeout, [&writer, done] { writer.executor().Post(done); });
       return;
     }
     const uint64_t length = random().DrawLogarithmic(1, 3000);

@@ -110,8 +110,8 @@ void ModelKernel::WriteBack(uint64_t index) {
     --queued_write_back_count_;
     file_->handles().front()->file->WriteBack(
         file_->BeginWriteBack(offset, *data),
-        WriteCondition{.may_replace_any_data = true, .keeps_size = true, .is_dirty_page = true}, MakeOptions(),
-        [=, this](const Result<void>& written) {
+        WriteCondition{.may_replace_any_data = true, .keeps_size = true, .is_dirty_page = true},
+        MakeOptions(), [=, this](const Result<void>& written) {
           write_backs_.erase(index);
           WakeWaiters();
           file_->pages().EndWriteBack(offset, *data, written.has_value());
@@ -126,7 +126,8 @@ void ModelKernel::WriteBackDirtyPages() {
 }
 
 bool ModelKernel::HasUnwrittenStores() const {
-  return !write_backs_.empty() || std::ranges::any_of(pages_, [](auto& entry) { return entry.second.is_dirty; });
+  return !write_backs_.empty() ||
+         std::ranges::any_of(pages_, [](auto& entry) { return entry.second.is_dirty; });
 }
 
 void ModelKernel::RemovePages(uint64_t index, uint64_t end_index, bool writes_back, Task done) {
@@ -149,7 +150,8 @@ void ModelKernel::RemovePages(uint64_t index, uint64_t end_index, bool writes_ba
 void ModelKernel::InvalidatePages(FileId, ByteRange range, Task done) {
   RunLater([this, range, done = std::move(done)]() mutable {
     ++attribute_version_;
-    RemovePages(range.begin / GetPageSize(), range.end / GetPageSize(), /*writes_back=*/true, std::move(done));
+    RemovePages(range.begin / GetPageSize(), range.end / GetPageSize(), /*writes_back=*/true,
+                std::move(done));
   });
 }
 
@@ -174,11 +176,13 @@ void ModelKernel::ProbeSize(FileId, std::vector<uint32_t>, absl::AnyInvocable<vo
       const uint64_t end = std::min(size, std::exchange(size_, size));
       const uint64_t last_index = end / GetPageSize();
       Task remove = [=, this, finish = std::move(finish)]() mutable {
-        RemovePages(DivideRoundingUp(end, GetPageSize()), UINT64_MAX, /*writes_back=*/false, std::move(finish));
+        RemovePages(DivideRoundingUp(end, GetPageSize()), UINT64_MAX, /*writes_back=*/false,
+                    std::move(finish));
       };
       WaitForUnlock(last_index, [=, this, remove = std::move(remove)]() mutable {
         if (const auto page = pages_.find(last_index); page != pages_.end())
-          page->second.data.replace(end % GetPageSize(), GetPageSize(), GetPageSize() - end % GetPageSize(), '\0');
+          page->second.data.replace(end % GetPageSize(), GetPageSize(), GetPageSize() - end % GetPageSize(),
+                                    '\0');
         remove();
       });
     });

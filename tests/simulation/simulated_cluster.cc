@@ -54,7 +54,8 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterOptions& options)
     hosts_.push_back(&client_hosts_.emplace_back(context_, index, history_));
   }
   network_.InterceptOutgoing([this](const InterceptedCall& call) { ObserveHeartbeat(call); });
-  if (options.checks_durability)   network_.InterceptIncoming([this](const InterceptedCall& call) { ObserveWrite(call); });
+  if (options.checks_durability)
+    network_.InterceptIncoming([this](const InterceptedCall& call) { ObserveWrite(call); });
   network_.AddDeliveryFilter([](const Envelope& envelope, Delivery& delivery) {
     if (envelope.source == "admin" || envelope.destination == "admin") delivery = {};
   });
