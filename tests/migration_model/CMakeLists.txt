@@ -1,0 +1,1 @@
+fairfs_add_component(migration_model DEPENDS fairfs_history fairfs_protocol)
