@@ -33,7 +33,8 @@ bool Group::IsReadable(const Layout& layout, uint32_t cell) const {
 WriteStatus Group::CheckNewWrite(const Layout& layout, const CellWrite& write) const {
   if (!IsCurrent(layout)) return WriteStatus::kStaleLayout;
   if (!write.requires_hole && !write.sequence_limit) return WriteStatus::kPending;
-  if (write.requires_hole && HasRule(Rule::kConditionalWriteNamesBase) && !KnowsEvictedBase(layout, write.cell))
+  if (write.requires_hole && HasRule(Rule::kConditionalWriteNamesBase) &&
+      !KnowsEvictedBase(layout, write.cell))
     return WriteStatus::kStaleLayout;
   for (const auto& [id, pending] : pending_writes_) {
     if (pending.cell == write.cell) return WriteStatus::kConditionFailed;

@@ -122,7 +122,8 @@ uint64_t Leader::Restore(const SegmentBases& backup, std::span<const Group> grou
     }
   } else {
     for (const BaseRecord& base : candidates) {
-      std::erase_if(adopted.bases, [&](const BaseRecord& old) { return AreOverlapping(old.range, base.range); });
+      std::erase_if(adopted.bases,
+                    [&](const BaseRecord& old) { return AreOverlapping(old.range, base.range); });
       std::ignore = CommitBase(adopted, base);
     }
   }

@@ -17,7 +17,8 @@ class ModelRun {
  public:
   ModelRun(uint64_t seed, Rule omitted_rule)
       : random_(seed), omitted_rule_(omitted_rule), leader_(omitted_rule, disks_) {
-    for (uint32_t index = 0; index < kGroupCount; ++index) groups_.emplace_back(index, omitted_rule, reference_);
+    for (uint32_t index = 0; index < kGroupCount; ++index)
+      groups_.emplace_back(index, omitted_rule, reference_);
   }
 
   RunResult Run() {
@@ -61,9 +62,11 @@ class ModelRun {
         if (GetGroupIndex(cell) != group_index) continue;
         if (!groups_[group_index].IsReadable(layout, cell) ||
             ResolveCell(layout, object.extents[cell], cell) != reference_.contents[cell]) {
-          reference_.RecordViolation(fmt::format("cell {} has lost value {}", cell, reference_.contents[cell]));
+          reference_.RecordViolation(
+              fmt::format("cell {} has lost value {}", cell, reference_.contents[cell]));
         }
-        if (reference_.contents[cell] != kHole) expected_size = std::max(expected_size, (cell + 1) * kCellSize);
+        if (reference_.contents[cell] != kHole)
+          expected_size = std::max(expected_size, (cell + 1) * kCellSize);
       }
     }
     if (const uint64_t size = QuerySize(); size != expected_size)
@@ -93,7 +96,8 @@ class ModelRun {
   }
 
   // Returns nothing if the base's chunks are gone, so that the reader must fetch the layout again.
-  std::optional<WriteId> ResolveCell(const Layout& layout, std::optional<Extent> extent, uint32_t cell) const {
+  std::optional<WriteId> ResolveCell(const Layout& layout, std::optional<Extent> extent,
+                                     uint32_t cell) const {
     if (extent) return extent->value;
     const BaseRecord* base = FindStoringBase(layout, cell);
     if (base == nullptr) return kHole;
@@ -173,7 +177,8 @@ class ModelRun {
     Group& group = groups_[GetGroupIndex(write.cell)];
     const WriteStatus status = group.StartWrite(layout, write);
     if (status == WriteStatus::kPending)
-      executor_->ScheduleAt(executor_->GetTime() + DrawDelay(), [&group, id = write.id] { group.CommitWrite(id); });
+      executor_->ScheduleAt(executor_->GetTime() + DrawDelay(),
+                            [&group, id = write.id] { group.CommitWrite(id); });
     return status;
   }
 
@@ -205,7 +210,8 @@ class ModelRun {
     std::vector<ByteRange> data_ranges;
     for (uint32_t cell = 0; cell < kCellCount; ++cell) {
       const std::optional<Extent> extent = groups_[GetGroupIndex(cell)].GetObject().extents[cell];
-      if (ContainsCell(range, cell) && (extent ? extent->value != kHole : FindStoringBase(layout, cell) != nullptr))
+      if (ContainsCell(range, cell) &&
+          (extent ? extent->value != kHole : FindStoringBase(layout, cell) != nullptr))
         data_ranges.push_back({cell * kCellSize, (cell + 1) * kCellSize});
     }
     return MergeRanges(data_ranges, /*max_gap=*/0, kMaxDataRangeCount);

@@ -1,4 +1,5 @@
-// An executable specification of the migration from replica groups to bases; see journal/migration-protocol.md.
+// An executable specification of the migration from replica groups to bases; see
+// journal/migration-protocol.md.
 //
 // It models one segment of a few cells, and uses the production records and their transitions. Every message
 // can be delayed for long, and those that change a group can be repeated.

@@ -33,11 +33,16 @@ TEST(MigrationModelTest, ProtocolKeepsItsInvariants) {
 // Skips the search for the rare interleavings. A change to the model can make it long again.
 uint64_t GetFirstSeed(Rule rule) {
   switch (rule) {
-    case Rule::kAttemptNamesListedBases: return 17666;
-    case Rule::kAttemptAbortsOverlappingOnes: return 737;
-    case Rule::kAdoptionPrefersNewestBase: return 10370;
-    case Rule::kAdoptionRespectsEvictions: return 2975;
-    default: return 1;
+    case Rule::kAttemptNamesListedBases:
+      return 17666;
+    case Rule::kAttemptAbortsOverlappingOnes:
+      return 737;
+    case Rule::kAdoptionPrefersNewestBase:
+      return 10370;
+    case Rule::kAdoptionRespectsEvictions:
+      return 2975;
+    default:
+      return 1;
   }
 }
 
