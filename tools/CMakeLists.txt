@@ -27,3 +27,6 @@ target_link_libraries(shared_load fairfs_fuse fairfs_allocator)
 
 add_executable(restart_model restart_model_main.cc)
 target_link_libraries(restart_model fairfs_erasure)
+
+add_executable(chunk_benchmark chunk_benchmark_main.cc)
+target_link_libraries(chunk_benchmark fairfs_erasure fairfs_store fairfs_fakes GTest::gtest)

@@ -13,7 +13,7 @@ class DirectWriter {
                Task on_completion)
       : device_(device), pipeline_(pipeline), options_(options), on_completion_(std::move(on_completion)) {}
 
-  // Submits the next slice of the job's first direct write, and after its last slice a flush.
+  // Submits a slice of one of the job's direct writes, and after its last slice the flush that it asks for.
   Service ServeJob(JobState& job);
 
  private:

@@ -120,10 +120,11 @@ void DiskEngine::ScheduleRead(JobId job_id, DiskRange range, Callback<Buffer> do
   RequestDispatch();
 }
 
-void DiskEngine::ScheduleWrite(JobId job_id, uint64_t address, Buffer data, Callback<void> done) {
+void DiskEngine::ScheduleWrite(JobId job_id, uint64_t address, Buffer data, Durability durability,
+                               Callback<void> done) {
   JobState& job = GetJob(job_id);
   job.direct_writes.push_back(std::make_shared<DirectWrite>(
-      DirectWrite{address, std::move(data), executor_.GetTime(), std::move(done)}));
+      DirectWrite{address, std::move(data), durability, executor_.GetTime(), std::move(done)}));
   UpdateBacklog(job);
   RequestDispatch();
 }

@@ -43,7 +43,8 @@ class DiskEngine final : public ReplicaStorage, public StoreScheduler {
   void SetReplicaIndex(GroupId group, std::optional<uint32_t> index) override;
 
   void ScheduleRead(JobId job, DiskRange range, Callback<Buffer> done) override;
-  void ScheduleWrite(JobId job, uint64_t address, Buffer data, Callback<void> done) override;
+  void ScheduleWrite(JobId job, uint64_t address, Buffer data, Durability durability,
+                     Callback<void> done) override;
   void ScheduleAppend(JobId job, uint64_t size, Task append) override;
   void InvalidateRange(DiskRange range) override;
   void NotifyLogChanged() override;

@@ -348,8 +348,9 @@ TEST_F(DiskEngineTest, FailedFlushFailsAppendedAndQueuedWrites) {
 TEST_F(DiskEngineTest, DirectWriteIsSlicedAndDurableOrReportsItsError) {
   const Buffer data = BuildData(0, 4 * kMiB);
   const auto write_data = [&] {
-    return WaitForResult<void>(
-        *executor_, [&](auto done) { engine().ScheduleWrite(kCleanJob, 900 * kMiB, data, std::move(done)); });
+    return WaitForResult<void>(*executor_, [&](auto done) {
+      engine().ScheduleWrite(kCleanJob, 900 * kMiB, data, Durability::kFlushed, std::move(done));
+    });
   };
   ASSERT_OK(write_data());
   EXPECT_GE(engine().GetDiskCounters().device_write_count, 4);

@@ -14,6 +14,7 @@ namespace fairfs {
 struct DirectWrite {
   uint64_t address = 0;
   Buffer data;
+  Durability durability = Durability::kFlushed;
   TimePoint arrival_time;
   Callback<void> done;
   uint64_t submitted_bytes = 0;
@@ -24,7 +25,8 @@ struct JobState {
   JobId id;
   WriteQueue writes;
   ReadQueue reads;
-  std::list<std::shared_ptr<DirectWrite>> direct_writes;
+  std::list<std::shared_ptr<DirectWrite>> direct_writes;  // In order of arrival.
+  uint64_t direct_write_end = 0;                          // The address after its latest slice.
   // Requests whose data is in memory but has not been charged. In order of arrival. They use no device time.
   std::deque<PendingRead*> cache_hits;
   // The reads that have not completed.

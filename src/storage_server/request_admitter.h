@@ -35,6 +35,9 @@ class RequestAdmitter {
                  ReplyCallback<ReadExtentsRequest> done);
   void AdmitWrite(ServedDisk& disk, GroupReplica& replica, WriteRequest request, Buffer payload,
                   ReplyCallback<WriteRequest> done);
+  // Releases an admitted request. Unless `receipt` is null, as after a failure, completes and records it.
+  void FinishRequest(ServedDisk& disk, const RequestTag& tag, bool is_write, uint64_t size,
+                     TimePoint admission_time, ServiceReceipt* receipt);
 
  private:
   // The writes of one job that have one disk as their secondary.
@@ -51,8 +54,6 @@ class RequestAdmitter {
                                        ReplyCallback<ReadRequest> done);
   void StartWrite(ServedDisk& disk, GroupReplica& replica, DiskId secondary, WriteRequest request,
                   Buffer payload, ReplyCallback<WriteRequest> done);
-  void FinishRequest(ServedDisk& disk, const RequestTag& tag, bool is_write, uint64_t size,
-                     TimePoint admission_time, ServiceReceipt* receipt);
 
   Executor& executor_;
   Transport& transport_;

@@ -61,6 +61,26 @@ TEST_F(StorageShardAccessTest, CapabilityCoversOneFileAndJobUntilItExpires) {
   EXPECT_ERROR(Call(ReadRequest{target, {kJob}}), ErrorCode::kPermissionDenied);
 }
 
+TEST_F(StorageShardAccessTest, ChunkReadNeedsTheReadCapabilityOfItsFileAndJob) {
+  const ReadChunkRequest allowed{
+      .file = kFile, .capability = BuildTarget(true, false).capability, .tag = {kJob}};
+  EXPECT_ERROR(Call(allowed), ErrorCode::kUnavailable);
+  std::vector<ReadChunkRequest> requests(3, allowed);
+  requests[0].file = FileId{8};
+  requests[1].tag.job = kRepairJob;
+  requests[2].capability = BuildTarget(false, true).capability;
+  for (const ReadChunkRequest& request : requests) EXPECT_ERROR(Call(request), ErrorCode::kPermissionDenied);
+}
+
+TEST_F(StorageShardAccessTest, OtherChunkRequestsNeedClusterKey) {
+  EXPECT_ERROR(Call(CreateChunkRequest{}), ErrorCode::kNotPermitted);
+  EXPECT_ERROR(Call(WriteChunkRequest{}), ErrorCode::kNotPermitted);
+  EXPECT_ERROR(Call(SealChunkRequest{}), ErrorCode::kNotPermitted);
+  EXPECT_ERROR(Call(ListChunksRequest{}), ErrorCode::kNotPermitted);
+  EXPECT_ERROR(Call(InspectChunkRequest{}), ErrorCode::kNotPermitted);
+  EXPECT_ERROR(Call(DeleteChunksRequest{}), ErrorCode::kNotPermitted);
+}
+
 TEST_F(StorageShardAccessTest, MaintenanceRequestsNeedClusterKey) {
   EXPECT_ERROR(Call(TruncateObjectsRequest{.objects = {{kFile}}}), ErrorCode::kNotPermitted);
   EXPECT_ERROR(Call(DeleteFilesRequest{.files = {kFile}}), ErrorCode::kNotPermitted);

@@ -56,6 +56,7 @@ void Checkpointer::StartCheckpoint(bool is_full, Task done) {
             .object_cursor = ObjectId{},
             .client_cursor = ClientKey{},
             .tombstone_cursor = FileId{}};
+    manifest_.eviction_cursor = ObjectId{};
   }
   Snapshot& snapshot =
       snapshot_.emplace(Snapshot{.replay_start = index_.applied_cursor(), .done = std::move(done)});
@@ -99,6 +100,7 @@ void Checkpointer::EnqueueTables(Snapshot& snapshot) {
   EncodeChunks(&TableChunk::objects, snapshot.rows, contents);
   EncodeChunks(&TableChunk::clients, snapshot.rows, contents);
   EncodeChunks(&TableChunk::tombstones, snapshot.rows, contents);
+  EncodeChunks(&TableChunk::evictions, snapshot.rows, contents);
   snapshot.rows = {};
 
   std::vector<MirroredBlob>& chunks = manifest_.chunks;
@@ -240,11 +242,21 @@ void Checkpointer::Retire() {
   });
 }
 
-void Checkpointer::WriteSuperblock(Task done) {
+uint64_t Checkpointer::GetLogTarget() const {
   // Enough zones to last until the next checkpoint, if they are free.
   uint64_t length = interval_bytes_ * 3 / 2 + context_.geometry.zone_size;
-  if (is_cleaning_) length = std::min(length, log_.GetAvailableBytes() / 4);
-  zones_.ExtendLog(log_.head_position() + length);
+  if (is_cleaning_ || has_shortened_log_) length = std::min(length, log_.GetAvailableBytes() / 4);
+  return log_.head_position() + length;
+}
+
+void Checkpointer::ShortenLog() {
+  has_shortened_log_ = true;
+  if (is_writing_superblock_ || log_.failure() || !zones_.ShortenLog(GetLogTarget())) return;
+  WriteSuperblock([this] { CommitSnapshotIfDurable(); });
+}
+
+void Checkpointer::WriteSuperblock(Task done) {
+  zones_.ExtendLog(GetLogTarget());
   superblock_.log_zones = zones_.ListLogZones();
   ++superblock_.update_count;
   is_writing_superblock_ = true;

@@ -25,6 +25,9 @@ class Checkpointer {
   void ExtendLogIfNeeded();
   // While the cleaner runs, the log leaves it most of the free zones.
   void SetCleaning(bool is_cleaning) { is_cleaning_ = is_cleaning; }
+  // Frees most of the zones that the log has yet to enter, and leaves as many free from then on. They are
+  // usable once no superblock is being written. Does nothing while one is, so the caller repeats it.
+  void ShortenLog();
   // Does nothing while a superblock is being written, so the caller repeats it until `is_retired`.
   void Retire();
 
@@ -77,6 +80,8 @@ class Checkpointer {
   void AwaitDurability(Snapshot& snapshot);
   void CommitSnapshotIfDurable();
   void ReleaseZones(std::span<const uint32_t> empty_zones);
+  // Returns the log position up to which the next superblock lists zones.
+  uint64_t GetLogTarget() const;
   void WriteSuperblock(Task done);
   void WriteSuperblockCopy(uint32_t copy_index, const Buffer& block, Task done);
 
@@ -93,6 +98,7 @@ class Checkpointer {
   std::deque<QueuedBlob> queued_blobs_;
   uint64_t queued_bytes_ = 0;
   bool is_cleaning_ = false;
+  bool has_shortened_log_ = false;
   bool is_retiring_ = false;
   bool is_writing_superblock_ = false;
 };

@@ -190,7 +190,7 @@ void Cleaner::WriteBatch() {
   const uint64_t address = destination_.AllocateBytes(data.size());
   cleaned_bytes_ += batch_bytes_;
   context_.scheduler->ScheduleWrite(
-      controller_.GetCleanerJob(), address, data,
+      controller_.GetCleanerJob(), address, data, Durability::kFlushed,
       context_.lifetime.Guard([this, schedule_append, address](const Result<void>& result) {
         if (!result) return log_.SetFailure(result.error());
         schedule_append(address);

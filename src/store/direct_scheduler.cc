@@ -11,10 +11,11 @@ void DirectScheduler::ScheduleRead(JobId /*job*/, DiskRange range, Callback<Buff
   });
 }
 
-void DirectScheduler::ScheduleWrite(JobId /*job*/, uint64_t address, Buffer data, Callback<void> done) {
+void DirectScheduler::ScheduleWrite(JobId /*job*/, uint64_t address, Buffer data, Durability durability,
+                                    Callback<void> done) {
   device_.Write(address, std::move(data),
-                lifetime_.Guard([this, done = std::move(done)](Result<void> result) mutable {
-                  if (!result) return done(std::move(result));
+                lifetime_.Guard([this, durability, done = std::move(done)](Result<void> result) mutable {
+                  if (!result || durability == Durability::kVolatile) return done(std::move(result));
                   device_.Flush(std::move(done));
                 }));
 }

@@ -12,7 +12,8 @@ class DirectScheduler : public StoreScheduler {
       : executor_(executor), device_(device), store_(store) {}
 
   void ScheduleRead(JobId job, DiskRange range, Callback<Buffer> done) override;
-  void ScheduleWrite(JobId job, uint64_t address, Buffer data, Callback<void> done) override;
+  void ScheduleWrite(JobId job, uint64_t address, Buffer data, Durability durability,
+                     Callback<void> done) override;
   void ScheduleAppend(JobId job, uint64_t size, Task append) override;
   void InvalidateRange(DiskRange /*range*/) override {}
   // Must also be called after Store::Append.

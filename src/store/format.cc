@@ -59,15 +59,39 @@ Result<void> ValidateMoves(std::span<const Move> moves) {
   return {};
 }
 
+Result<void> ValidatePieces(const WriteRecord& record) {
+  for (const auto& [extent, checksums] : record.pieces) {
+    FAIRFS_RETURN_IF_ERROR(ValidateFileRange(extent.offset, extent.length));
+    const uint64_t expected = extent.is_hole ? 0 : DivideRoundingUp(extent.length, kChecksumBlockSize);
+    if (!checksums.empty() && checksums.size() != expected) {
+      return MakeError(ErrorCode::kInvalidArgument, "piece of length {} has {} checksums, expected {}",
+                       extent.length, checksums.size(), expected);
+    }
+  }
+  return {};
+}
+
+Result<void> ValidateSeal(const ChunkSeal& seal) {
+  const auto is_stored = [](const Piece& piece) {
+    return !piece.checksums.empty() && piece.extent.length <= kMaxStripeUnit;
+  };
+  const std::vector<Piece>& pieces = seal.write.pieces;
+  if (pieces.empty() || pieces.size() != seal.addresses.size() || !std::ranges::all_of(pieces, is_stored)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the seal of a chunk has {} addresses for {} pieces, or a piece of invalid length",
+                     seal.addresses.size(), pieces.size());
+  }
+  return ValidatePieces(seal.write);
+}
+
 Result<void> ValidateRecord(const Record& record) {
-  if (const auto* write = std::get_if<WriteRecord>(&record)) {
-    for (const auto& [extent, checksums] : write->pieces) {
-      FAIRFS_RETURN_IF_ERROR(ValidateFileRange(extent.offset, extent.length));
-      const uint64_t expected = extent.is_hole ? 0 : DivideRoundingUp(extent.length, kChecksumBlockSize);
-      if (!checksums.empty() && checksums.size() != expected) {
-        return MakeError(ErrorCode::kInvalidArgument, "piece of length {} has {} checksums, expected {}",
-                         extent.length, checksums.size(), expected);
-      }
+  if (const auto* write = std::get_if<WriteRecord>(&record)) return ValidatePieces(*write);
+  if (const auto* evict = std::get_if<EvictExtentsRecord>(&record)) return ValidateEviction(evict->eviction);
+  if (const auto* deletion = std::get_if<DeleteChunksRecord>(&record)) {
+    for (const ChunkId& id : deletion->chunks) {
+      if (id.set.index >= kMaxCodeSetCount)
+        return MakeError(ErrorCode::kInvalidArgument, "code set {} is not below {}", id.set.index,
+                         kMaxCodeSetCount);
     }
   } else if (const auto* discard = std::get_if<DiscardRecord>(&record)) {
     for (const Extent& extent : discard->extents) {
@@ -201,6 +225,8 @@ Result<uint64_t> ValidateEntry(const LogEntry& entry) {
     FAIRFS_RETURN_IF_ERROR(ValidateMoves(relocation->moves));
   } else if (const auto* external = std::get_if<ExternalRelocation>(&entry)) {
     FAIRFS_RETURN_IF_ERROR(ValidateMoves(external->moves));
+  } else if (const auto* seal = std::get_if<ChunkSeal>(&entry)) {
+    FAIRFS_RETURN_IF_ERROR(ValidateSeal(*seal));
   }
   uint64_t payload_size = 0;
   VisitPayloadLengths(entry, [&](uint64_t length) { payload_size += length; });

@@ -117,7 +117,14 @@ struct ExternalRelocation {
   std::vector<DiskRange> ListDestinations() const;
 };
 
-using LogEntry = std::variant<Record, Relocation, BlobFragment, ExternalRelocation>;
+// Replaces the object of a chunk; see chunk_index.h. It has no payload: the pieces are already durable, in
+// zones outside the log.
+struct ChunkSeal {
+  WriteRecord write;
+  std::vector<uint64_t> addresses;  // One for each piece.
+};
+
+using LogEntry = std::variant<Record, Relocation, BlobFragment, ExternalRelocation, ChunkSeal>;
 
 // Checks the bounds of every field, and returns the size of the entry's payload.
 Result<uint64_t> ValidateEntry(const LogEntry& entry);

@@ -1,5 +1,7 @@
 #include "store/index.h"
 
+#include "store/chunk_index.h"
+
 namespace fairfs::store {
 namespace {
 
@@ -28,16 +30,17 @@ const ObjectId* FindModifiedObject(const LogEntry& entry) {
   const auto* record = std::get_if<Record>(&entry);
   if (const auto* write = std::get_if<WriteRecord>(record)) return &write->object;
   if (const auto* discard = std::get_if<DiscardRecord>(record)) return &discard->object;
+  if (const auto* evict = std::get_if<EvictExtentsRecord>(record)) return &evict->object;
   return nullptr;
 }
 
 // Adds the groups of `rows`, whose keys start with a group, to `groups`.
 template <typename Map>
 void CollectGroups(const Map& rows, absl::btree_set<GroupId>& groups) {
-  for (auto row = rows.begin(); row != rows.end();) {
+  for (auto row = rows.begin(); row != rows.end() && row->first.group < kFirstChunkGroup;) {
     const GroupId group = row->first.group;
     groups.insert(group);
-    row = group.value == UINT32_MAX ? rows.end() : rows.lower_bound({GroupId{group.value + 1}});
+    row = rows.lower_bound({GroupId{group.value + 1}});
   }
 }
 
@@ -75,9 +78,7 @@ void Index::ApplyFrames(uint64_t durable_sequence) {
       objects_.LoadPage(*object, resume);
       break;
     }
-    // Nothing reads the partial result: the truncation is not committed yet, and a replay completes it.
-    const auto* write = std::get_if<WriteRecord>(std::get_if<Record>(&pending_frames_.front().frame.entry));
-    if (write != nullptr && objects_.ApplyPartOfHole(*write, pending_frames_.front().hole_offset)) {
+    if (ApplyPartOfFrame(pending_frames_.front())) {
       is_waiting_ = true;
       context_.executor.Post(context_.lifetime.Guard(resume));
       break;
@@ -90,6 +91,16 @@ void Index::ApplyFrames(uint64_t durable_sequence) {
   }
   objects_.EvictPages();
   on_progress_();
+}
+
+// A replay completes the partial result. Nothing reads that of a truncation, which is not committed yet.
+bool Index::ApplyPartOfFrame(PendingFrame& pending) {
+  const auto* record = std::get_if<Record>(&pending.frame.entry);
+  if (const auto* write = std::get_if<WriteRecord>(record))
+    return objects_.ApplyPartOfHole(*write, pending.applied_offset);
+  const auto* evict = std::get_if<EvictExtentsRecord>(record);
+  return evict != nullptr && !IsFileDeleted(evict->object.file) &&
+         evictions_.ApplyPartOfEviction(*evict, pending.applied_offset);
 }
 
 void Index::FailFrames(const Error& error) {
@@ -107,6 +118,10 @@ Result<void> Index::ApplyFrame(const Frame& frame) {
   if (const auto* record = std::get_if<Record>(&frame.entry)) {
     record_sequence_ = frame.end.sequence;
     return ApplyRecord(*record, frame.ranges);
+  }
+  if (const auto* seal = std::get_if<ChunkSeal>(&frame.entry)) {
+    record_sequence_ = frame.end.sequence;
+    return ApplyChunkSeal(objects_, context_.geometry, *seal);
   }
   if (const auto* relocation = std::get_if<Relocation>(&frame.entry)) {
     objects_.ApplyRelocation(relocation->object, relocation->moves, frame.ranges);
@@ -133,19 +148,25 @@ Result<void> Index::ApplyRecord(const Record& record, std::span<const DiskRange>
       tombstones_.rows().erase(write->object.file);
       tombstones_.MarkChanged(write->object.file);
     }
-    if (!IsFileDeleted(write->object.file)) return objects_.ApplyWrite(*write, ranges);
+    if (IsFileDeleted(write->object.file)) return {};
+    FAIRFS_RETURN_IF_ERROR(objects_.ApplyWrite(*write, ranges));
+    evictions_.HandleWrite(*write);
+  } else if (const auto* evict = std::get_if<EvictExtentsRecord>(&record)) {
+    return objects_.CheckIntact(evict->object);  // ApplyPartOfFrame has done the work.
+  } else if (const auto* chunk_deletion = std::get_if<DeleteChunksRecord>(&record)) {
+    ApplyChunkDeletion(objects_, *chunk_deletion);
   } else if (const auto* discard = std::get_if<DiscardRecord>(&record)) {
     RecordRemoval(discard->object);
     return objects_.ApplyDiscard(*discard);
   } else if (const auto* drop_object = std::get_if<DropObjectRecord>(&record)) {
     RecordRemoval(drop_object->object);
-    objects_.DropObjects(drop_object->object, drop_object->object);
+    DropObjects(drop_object->object, drop_object->object);
   } else if (const auto* drop_group = std::get_if<DropGroupRecord>(&record)) {
     complete_epochs_.erase(drop_group->group);
     removals_.erase(drop_group->group);
     empty_joins_.erase(drop_group->group);
     committed_bounds_.erase(drop_group->group);
-    objects_.DropObjects({drop_group->group}, {drop_group->group, FileId{UINT64_MAX}, UINT32_MAX});
+    DropObjects({drop_group->group}, {drop_group->group, FileId{UINT64_MAX}, UINT32_MAX});
     requests_.DropGroup(drop_group->group);
   } else if (const auto* deletion = std::get_if<DeleteFilesRecord>(&record)) {
     DeleteFiles(deletion->files);
@@ -179,6 +200,11 @@ Result<void> Index::ApplyRecord(const Record& record, std::span<const DiskRange>
   return {};
 }
 
+void Index::DropObjects(const ObjectId& first, const ObjectId& last) {
+  objects_.DropObjects(first, last);
+  evictions_.DropObjects(first, last);
+}
+
 void Index::RecordRemoval(const ObjectId& object) {
   const auto [entry, is_new] =
       removals_.try_emplace(object.group, GroupRemovals{object.group, GetCompleteEpoch(object.group)});
@@ -195,7 +221,7 @@ void Index::DeleteFiles(const std::vector<FileId>& files) {
   for (const FileId file : files) {
     tombstones_.rows()[file] = GetUptime();
     tombstones_.MarkChanged(file);
-    for (const GroupId group : groups) objects_.DropObjects({group, file}, {group, file, UINT32_MAX});
+    for (const GroupId group : groups) DropObjects({group, file}, {group, file, UINT32_MAX});
   }
 }
 
@@ -289,13 +315,17 @@ TableChunk Index::TakeChanges(Manifest& manifest) {
   tombstones_.AdvancePass(pass.tombstone_cursor, pass.step_count, is_last_step, [&](Duration deletion_time) {
     return deletion_time < expiry_time && manifest.uptime >= retention_end_;
   });
-  return {objects_.directory().TakeChanges(), requests_.table().TakeChanges(), tombstones_.TakeChanges()};
+  evictions_.table().AdvancePass(manifest.eviction_cursor, pass.step_count, is_last_step,
+                                 [](const std::vector<EvictionRecord>&) { return false; });
+  return {objects_.directory().TakeChanges(), requests_.table().TakeChanges(), tombstones_.TakeChanges(),
+          evictions_.table().TakeChanges()};
 }
 
 void Index::RestoreChunk(TableChunk chunk) {
   objects_.directory().RestoreRows(std::move(chunk.objects));
   requests_.table().RestoreRows(std::move(chunk.clients));
   tombstones_.RestoreRows(std::move(chunk.tombstones));
+  evictions_.table().RestoreRows(std::move(chunk.evictions));
 }
 
 Result<void> Index::FinishRestore(const Manifest& manifest) {
@@ -313,11 +343,12 @@ Result<void> Index::FinishRestore(const Manifest& manifest) {
   for (const auto& [group, bounds] : manifest.committed_versions) committed_bounds_[group] = bounds;
   for (const EmptyJoin& join : manifest.empty_joins) empty_joins_[join.group] = join;
   FAIRFS_RETURN_IF_ERROR(requests_.FinishRestore());
+  FAIRFS_RETURN_IF_ERROR(evictions_.FinishRestore());
   return objects_.FinishRestore();
 }
 
 uint64_t Index::GetTableBytes() const {
-  return objects_.GetDirectoryBytes() + requests_.GetEncodedBytes() +
+  return objects_.GetDirectoryBytes() + requests_.GetEncodedBytes() + evictions_.GetEncodedBytes() +
          (tombstones_.rows().size() + tombstones_.GetChangedCount()) * kEncodedTombstoneSize;
 }
 

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "store/eviction_table.h"
 #include "store/object_index.h"
 #include "store/request_table.h"
 
@@ -17,6 +18,7 @@ struct TableChunk {
   std::vector<ObjectIndex::Directory::Row> objects;
   std::vector<RequestTable::Table::Row> clients;
   std::vector<TombstoneTable::Row> tombstones;
+  std::vector<EvictionTable::Table::Row> evictions;
 };
 
 // The progress of a pass; see CheckpointedTable. A cursor is absent once its table is complete.
@@ -59,6 +61,7 @@ struct Manifest {
   WitnessLogRecord witnessed_log;
   std::vector<CommittedVersionsRecord> committed_versions;
   std::vector<EmptyJoin> empty_joins;
+  std::optional<ObjectId> eviction_cursor;  // Belongs to `pass`, which cannot gain a field.
 };
 
 // Applies frames in log order. A frame whose object needs a page load delays those after it.
@@ -79,6 +82,7 @@ class Index {
 
   ObjectIndex& objects() { return objects_; }
   const ObjectIndex& objects() const { return objects_; }
+  const EvictionTable& evictions() const { return evictions_; }
   const RequestTable& requests() const { return requests_; }
   bool IsFileDeleted(FileId file) const;
   uint64_t GetUndeletionStamp(FileId file) const;
@@ -99,18 +103,21 @@ class Index {
   TableChunk TakeChanges(Manifest& manifest);
   void RestoreChunk(TableChunk chunk);
   Result<void> FinishRestore(const Manifest& manifest);
-  // Returns an upper bound of the encoded size of the three tables.
+  // Returns an upper bound of the encoded size of the tables.
   uint64_t GetTableBytes() const;
 
  private:
   struct PendingFrame {
     Frame frame;
     Callback<void> done;
-    uint64_t hole_offset = 0;  // See ObjectIndex::ApplyPartOfHole.
+    uint64_t applied_offset = 0;  // See ApplyPartOfFrame.
   };
 
+  // Advances a record that removes very many extents. Returns false once ApplyFrame can complete it quickly.
+  bool ApplyPartOfFrame(PendingFrame& pending);
   Result<void> ApplyFrame(const Frame& frame);
   Result<void> ApplyRecord(const Record& record, std::span<const DiskRange> ranges);
+  void DropObjects(const ObjectId& first, const ObjectId& last);
   void RecordRemoval(const ObjectId& object);
   void DeleteFiles(const std::vector<FileId>& files);
   void JoinFileSystem(const JoinFileSystemRecord& record);
@@ -120,6 +127,7 @@ class Index {
   Context& context_;
   ZoneTable& zones_;
   ObjectIndex objects_;
+  EvictionTable evictions_{objects_};
   RequestTable requests_;
   TombstoneTable tombstones_;
   absl::btree_map<GroupId, Epoch> complete_epochs_;

@@ -1,6 +1,7 @@
 #include "store/log_store.h"
 
 #include "common/checksum.h"
+#include "store/chunk_index.h"
 
 namespace fairfs {
 
@@ -23,8 +24,11 @@ Result<Buffer> VerifyExtent(const PlannedExtent& planned, const Buffer& blocks) 
 namespace store {
 namespace {
 
-ObjectSummary MakeSummary(const ObjectId& object, const DirectoryEntry& entry) {
-  return {object, entry.generation, entry.data_end, entry.data_bytes, entry.digest, entry.damage};
+// Returns the object whose digest `record` changes, or nullptr.
+const ObjectId* FindWrittenObject(const Record& record) {
+  if (const auto* write = std::get_if<WriteRecord>(&record)) return &write->object;
+  const auto* evict = std::get_if<EvictExtentsRecord>(&record);
+  return evict == nullptr ? nullptr : &evict->object;
 }
 
 }  // namespace
@@ -37,7 +41,7 @@ LogStore::LogStore(Executor& executor, BlockDevice& device, const StoreOptions& 
       index_(context_, zones_, options, superblock.replay_start, [this] { space_manager_.ScheduleUpdate(); }),
       checkpointer_(context_, zones_, log_, index_, ComputeCheckpointInterval(superblock.geometry, options),
                     superblock, [this] { HandleSuperblockUpdate(); }),
-      space_manager_(context_, zones_, log_, index_, checkpointer_,
+      space_manager_(context_, zones_, log_, index_, checkpointer_, chunk_zones_,
                      ComputeCheckpointInterval(superblock.geometry, options)) {}
 
 void LogStore::Start(StoreScheduler& scheduler) {
@@ -48,8 +52,8 @@ void LogStore::Start(StoreScheduler& scheduler) {
 void LogStore::Append(Record record, const Buffer& payload, Callback<void> done) {
   const uint64_t start_position = log_.head_position();
   // A logged write would change the digest by which another disk restores the lost page.
-  const auto* write = std::get_if<WriteRecord>(&record);
-  const Result<void> intact = write != nullptr ? index_.objects().CheckIntact(write->object) : Result<void>();
+  const ObjectId* object = FindWrittenObject(record);
+  const Result<void> intact = object != nullptr ? index_.objects().CheckIntact(*object) : Result<void>();
   Result<Frame> frame =
       intact ? log_.AppendFrame(std::move(record), payload.view(), space_manager_.GetCleanerReserve())
              : ForwardError(intact);
@@ -75,6 +79,13 @@ void LogStore::HandleSuperblockUpdate() {
   context_.scheduler->NotifyLogChanged();
 }
 
+ObjectSummary LogStore::MakeSummary(const ObjectId& object, const DirectoryEntry& entry) const {
+  ObjectSummary summary{object,           entry.generation, entry.data_end,
+                        entry.data_bytes, entry.digest,     entry.damage};
+  index_.evictions().AdjustSummary(summary);
+  return summary;
+}
+
 std::optional<ObjectSummary> LogStore::FindObject(const ObjectId& object) const {
   const auto& rows = index_.objects().directory().rows();
   const auto row = rows.find(object);
@@ -89,6 +100,26 @@ std::vector<ObjectSummary> LogStore::ListObjects(const ObjectId& first, size_t m
     summaries.push_back(MakeSummary(row->first, row->second));
   }
   return summaries;
+}
+
+std::vector<EvictionRecord> LogStore::ListEvictions(const ObjectId& object) const {
+  const std::span<const EvictionRecord> records = index_.evictions().ListRecords(object);
+  return {records.begin(), records.end()};
+}
+
+std::vector<ObjectId> LogStore::ListDamagedObjects(ObjectDamage damage) const {
+  std::vector<ObjectId> objects = index_.objects().ListDamagedObjects(damage);
+  std::erase_if(objects, IsChunkObject);
+  return objects;
+}
+
+std::optional<ReadPlan> LogStore::PlanRead(const ObjectId& object, uint64_t offset, uint64_t length,
+                                           size_t max_extent_count) {
+  std::optional<ReadPlan> plan = index_.objects().PlanRead(object, offset, length, max_extent_count);
+  if (plan)
+    plan->required_base = index_.evictions().GetRequiredBase(
+        object, {offset, offset + std::min(plan->length, UINT64_MAX - offset)});
+  return plan;
 }
 
 void LogStore::LoadObject(const ObjectId& object, Callback<void> done) {

@@ -1,6 +1,7 @@
 // The implementation of Store, which connects the log, the index and the background work.
 #pragma once
 
+#include "store/log_chunk_store.h"
 #include "store/space_manager.h"
 
 namespace fairfs::store {
@@ -25,6 +26,7 @@ class LogStore final : public Store {
   bool IsRetired() const override { return checkpointer_.is_retired(); }
   const std::optional<Error>& GetFailure() const override { return log_.failure(); }
   StoreUsage GetUsage() const override { return space_manager_.GetUsage(); }
+  ChunkStore& GetChunks() override { return chunks_; }
 
   Result<bool> CanAppend(uint64_t payload_size) override { return space_manager_.CanAppend(payload_size); }
   void Append(Record record, const Buffer& payload, Callback<void> done) override;
@@ -39,6 +41,7 @@ class LogStore final : public Store {
   std::optional<ObjectSummary> FindObject(const ObjectId& object) const override;
   std::vector<ObjectSummary> ListObjects(const ObjectId& first, size_t max_count) const override;
   std::vector<GroupId> ListGroups() const override { return index_.ListGroups(); }
+  std::vector<EvictionRecord> ListEvictions(const ObjectId& object) const override;
   Epoch GetCompleteEpoch(GroupId group) const override { return index_.GetCompleteEpoch(group); }
   std::optional<Epoch> FindCompleteEpoch(const ObjectId& object) const override {
     return index_.FindCompleteEpoch(object);
@@ -47,9 +50,7 @@ class LogStore final : public Store {
   std::vector<Version> GetCommittedBounds(GroupId group) const override {
     return index_.GetCommittedBounds(group);
   }
-  std::vector<ObjectId> ListDamagedObjects(ObjectDamage damage) const override {
-    return index_.objects().ListDamagedObjects(damage);
-  }
+  std::vector<ObjectId> ListDamagedObjects(ObjectDamage damage) const override;
   bool IsFileDeleted(FileId file) const override { return index_.IsFileDeleted(file); }
   uint64_t GetUndeletionStamp(FileId file) const override { return index_.GetUndeletionStamp(file); }
   RequestStatus FindRequest(GroupId group, const RequestId& id) const override {
@@ -61,15 +62,14 @@ class LogStore final : public Store {
   }
 
   std::optional<ReadPlan> PlanRead(const ObjectId& object, uint64_t offset, uint64_t length,
-                                   size_t max_extent_count) override {
-    return index_.objects().PlanRead(object, offset, length, max_extent_count);
-  }
+                                   size_t max_extent_count) override;
   void LoadObject(const ObjectId& object, Callback<void> done) override;
   bool HasUnreadablePage(GroupId group) const override { return index_.objects().HasUnreadablePage(group); }
 
  private:
   friend class Recovery;
 
+  ObjectSummary MakeSummary(const ObjectId& object, const DirectoryEntry& entry) const;
   void HandleCommit();
   void HandleSuperblockUpdate();
 
@@ -78,7 +78,9 @@ class LogStore final : public Store {
   LogWriter log_;
   Index index_;
   Checkpointer checkpointer_;
+  ChunkZones chunk_zones_{context_, zones_};
   SpaceManager space_manager_;
+  LogChunkStore chunks_{{context_, log_, index_, chunk_zones_, space_manager_}};
   absl::AnyInvocable<void(const Error&)> on_failure_;  // Set during recovery.
 };
 

@@ -4,6 +4,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/migration.h"
 #include "protocol/object.h"
 
 namespace fairfs {
@@ -120,8 +121,22 @@ struct StaleObjectRecord {
   ObjectId object;
 };
 
+// Removes `chunks`, and every chunk of `bases`.
+struct DeleteChunksRecord {
+  std::vector<BaseId> bases;
+  std::vector<ChunkId> chunks;
+};
+
+// Merges `eviction` into the object's records, and removes the extents that it covers. Creates an absent
+// object. It commutes with WriteRecords and is idempotent. The records are removed with the object.
+struct EvictExtentsRecord {
+  ObjectId object;
+  EvictionRecord eviction;
+};
+
 using Record = std::variant<WriteRecord, DiscardRecord, DropObjectRecord, DropGroupRecord, DeleteFilesRecord,
                             RequestsRecord, AcknowledgeLossRecord, CompleteEpochRecord, JoinFileSystemRecord,
-                            WitnessLogRecord, CommittedVersionsRecord, EmptyJoinRecord, StaleObjectRecord>;
+                            WitnessLogRecord, CommittedVersionsRecord, EmptyJoinRecord, StaleObjectRecord,
+                            DeleteChunksRecord, EvictExtentsRecord>;
 
 }  // namespace fairfs

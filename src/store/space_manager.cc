@@ -39,19 +39,21 @@ uint64_t ComputeCheckpointInterval(const Geometry& geometry, const StoreOptions&
 }
 
 SpaceManager::SpaceManager(Context& context, ZoneTable& zones, LogWriter& log, Index& index,
-                           Checkpointer& checkpointer, uint64_t interval_bytes)
+                           Checkpointer& checkpointer, ChunkZones& chunk_zones, uint64_t interval_bytes)
     : context_(context),
       zones_(zones),
       log_(log),
       index_(index),
       checkpointer_(checkpointer),
+      chunk_zones_(chunk_zones),
       cleaner_(context, zones, log, index, *this),
       interval_bytes_(interval_bytes),
       batch_bytes_(ComputeBatchBytes(context.geometry)),
       index_allowance_bytes_(context.geometry.GetTotalBytes() / 100 + 3 * kCheckpointOverhead),
       repair_reserve_bytes_(context.geometry.GetTotalBytes() / 64),
       capacity_bytes_(
-          ComputeCapacity(context.geometry, batch_bytes_ + index_allowance_bytes_ + repair_reserve_bytes_)) {}
+          ComputeCapacity(context.geometry, batch_bytes_ + index_allowance_bytes_ + repair_reserve_bytes_)),
+      max_allocation_bytes_(kMaxFrameSize) {}
 
 void SpaceManager::Start() {
   is_started_ = true;
@@ -80,7 +82,8 @@ uint64_t SpaceManager::GetReserve(bool has_payload) const {
 
 uint64_t SpaceManager::GetUsedBytes() const {
   const uint64_t index_bytes = 4 * GetCheckpointBound();  // The stored index and the reserve for it.
-  return index_.objects().GetDataBytes() + index_bytes - std::min(index_bytes, index_allowance_bytes_);
+  return index_.objects().GetDataBytes() + chunk_zones_.reserved_bytes() + index_bytes -
+         std::min(index_bytes, index_allowance_bytes_);
 }
 
 StoreUsage SpaceManager::GetUsage() const {
@@ -112,16 +115,43 @@ bool SpaceManager::IsStalled() const {
   return unproductive_checkpoint_count_ >= kMaxUnproductiveCheckpointCount;
 }
 
+void SpaceManager::ResetStallDetection() {
+  unproductive_checkpoint_count_ = 0;
+  max_prospective_bytes_ = 0;
+}
+
 Result<bool> SpaceManager::CanAppend(uint64_t payload_size) {
-  if (const auto& failure = log_.failure()) return tl::unexpected(*failure);
   if (payload_size > kMaxStripeUnit) {
     return MakeError(ErrorCode::kInvalidArgument, "payload_size {} exceeds the maximum {}", payload_size,
                      kMaxStripeUnit);
   }
-  if (payload_size != 0 && GetUsedBytes() + payload_size > capacity_bytes_ + repair_reserve_bytes_) {
-    return MakeError(ErrorCode::kNoSpace, "the disk is full: {} bytes are in use of a capacity of {}",
-                     GetUsedBytes(), capacity_bytes_);
+  if (payload_size != 0) FAIRFS_RETURN_IF_ERROR(CheckCapacity(payload_size));
+  return CanAppendReserved(payload_size);
+}
+
+Result<void> SpaceManager::CheckCapacity(uint64_t byte_count) const {
+  if (const auto& failure = log_.failure()) return tl::unexpected(*failure);
+  if (GetUsedBytes() + byte_count <= capacity_bytes_ + repair_reserve_bytes_) return {};
+  return MakeError(ErrorCode::kNoSpace, "the disk is full: {} bytes are in use of a capacity of {}",
+                   GetUsedBytes(), capacity_bytes_);
+}
+
+Result<bool> SpaceManager::OpenChunkZone(uint64_t stream) {
+  max_allocation_bytes_ = std::max(context_.geometry.zone_size, kMaxFrameSize);
+  if (Result<bool> can_open = CanAppendReserved(context_.geometry.zone_size); !can_open || !*can_open)
+    return can_open;
+  if (zones_.GetFreeBytes() == 0) {
+    checkpointer_.ShortenLog();
+    return false;
   }
+  chunk_zones_.OpenZone(stream);
+  ResetStallDetection();
+  ScheduleUpdate();
+  return true;
+}
+
+Result<bool> SpaceManager::CanAppendReserved(uint64_t payload_size) {
+  if (const auto& failure = log_.failure()) return tl::unexpected(*failure);
   bool can_append = HasSpace(payload_size);
   if (!can_append && IsStalled() &&
       context_.executor.GetTime() - checkpoint_end_time_ > kStallRetryInterval) {
@@ -145,8 +175,7 @@ Result<bool> SpaceManager::CanAppend(uint64_t payload_size) {
 
 void SpaceManager::NotifyRecordAppended(uint64_t payload_size, uint64_t frame_size) {
   ++record_count_;
-  unproductive_checkpoint_count_ = 0;
-  max_prospective_bytes_ = 0;
+  ResetStallDetection();
   const uint64_t growth = 4 * (frame_size - payload_size);
   pending_index_growth_ += growth;
   pending_growths_.emplace_back(log_.head_position(), growth);
@@ -192,7 +221,7 @@ void SpaceManager::Update() {
 
 void SpaceManager::StartCleanerIfNeeded() {
   const uint64_t zone_size = context_.geometry.zone_size;
-  const uint64_t target_bytes = GetReserve(true) + batch_bytes_ + kMaxFrameSize + batch_bytes_ / 4;
+  const uint64_t target_bytes = GetReserve(true) + batch_bytes_ + max_allocation_bytes_ + batch_bytes_ / 4;
   const bool is_needed = GetProspectiveBytes() < target_bytes;
   // A burst of writes runs at full speed only as long as there are free zones.
   const bool is_useful =
@@ -213,7 +242,8 @@ void SpaceManager::StartCheckpointIfNeeded() {
   const uint64_t releasable_bytes = zones_.GetReleasableBytes();
   const bool is_periodic_due =
       replay_bytes >= interval_bytes_ && record_count_at_checkpoint_ != record_count_;
-  const bool is_space_low = log_.GetAvailableBytes() < GetReserve(true) + batch_bytes_ / 2 + kMaxFrameSize;
+  const bool is_space_low =
+      log_.GetAvailableBytes() < GetReserve(true) + batch_bytes_ / 2 + max_allocation_bytes_;
   if (is_periodic_due || index_.objects().GetDirtyFraction() >= 1 ||
       (index_.objects().has_restored_pages() && HasSpace(0)) ||
       (is_space_low && releasable_bytes >= batch_bytes_ / 2 && !IsStalled())) {
@@ -221,6 +251,7 @@ void SpaceManager::StartCheckpointIfNeeded() {
   } else if (blocked_payload_size_ && !cleaner_.is_running() && index_.GetPendingCount() == 0 &&
              (releasable_bytes != 0 || zones_.GetPinnedBytes() == 0)) {
     // Nothing else frees space now. A full checkpoint exposes the zones of the earlier ones to the cleaner.
+    if (releasable_bytes == 0) chunk_zones_.CloseStreams();
     StartCheckpoint(/*is_full=*/releasable_bytes == 0);
   }
 }

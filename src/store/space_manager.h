@@ -2,6 +2,7 @@
 #pragma once
 
 #include "store/checkpointer.h"
+#include "store/chunk_zones.h"
 #include "store/cleaner.h"
 
 namespace fairfs::store {
@@ -14,7 +15,7 @@ uint64_t ComputeCheckpointInterval(const Geometry& geometry, const StoreOptions&
 class SpaceManager final : private Cleaner::Controller {
  public:
   SpaceManager(Context& context, ZoneTable& zones, LogWriter& log, Index& index, Checkpointer& checkpointer,
-               uint64_t interval_bytes);
+               ChunkZones& chunk_zones, uint64_t interval_bytes);
 
   void Start();
   // Starts whatever background work is due, after the current task.
@@ -25,6 +26,11 @@ class SpaceManager final : private Cleaner::Controller {
   void SetSpareTime(bool has_spare_time);
   Result<bool> CanAppend(uint64_t payload_size);
   StoreUsage GetUsage() const;
+  // The two halves of CanAppend, for data that is counted as used before it is written.
+  Result<void> CheckCapacity(uint64_t byte_count) const;
+  Result<bool> CanAppendReserved(uint64_t payload_size);
+  // Gives `stream` a zone. The results are those of CanAppend, but the caller must poll.
+  Result<bool> OpenChunkZone(uint64_t stream);
   // Returns the available bytes that even a record larger than CanAppend assumed must leave.
   uint64_t GetCleanerReserve() const override;
 
@@ -48,6 +54,7 @@ class SpaceManager final : private Cleaner::Controller {
   void StartCheckpoint(bool is_full);
   // Returns true if cleaning has stopped because it frees nothing.
   bool IsStalled() const;
+  void ResetStallDetection();
   void ScheduleIdleCheck();
   void SealLog();
 
@@ -56,6 +63,7 @@ class SpaceManager final : private Cleaner::Controller {
   LogWriter& log_;
   Index& index_;
   Checkpointer& checkpointer_;
+  ChunkZones& chunk_zones_;
   Cleaner cleaner_;
 
   const uint64_t interval_bytes_;
@@ -64,6 +72,8 @@ class SpaceManager final : private Cleaner::Controller {
   const uint64_t repair_reserve_bytes_;
   const uint64_t capacity_bytes_;
 
+  uint64_t
+      max_allocation_bytes_;  // The most that one step takes: a frame, or a zone once chunks are written.
   bool is_started_ = false;
   bool has_spare_time_ = false;
   bool is_update_scheduled_ = false;

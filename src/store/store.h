@@ -15,6 +15,8 @@
 
 namespace fairfs {
 
+class ChunkStore;
+
 struct DiskRange {
   uint64_t address = 0;
   uint64_t length = 0;
@@ -42,6 +44,9 @@ struct ReadPlan {
   std::vector<PlannedExtent> extents;  // In order of offset. Ranges that were never written have none.
   std::shared_ptr<void> pin;
   bool may_be_stale = false;  // Nothing pins the ranges, so a checksum mismatch does not imply damage.
+  // The highest base of the range's eviction records. A gap in `extents` is no hole to a reader that lacks
+  // it.
+  BaseId required_base;
 };
 
 inline uint64_t CountDataBytes(const ReadPlan& plan) {
@@ -54,6 +59,11 @@ inline uint64_t CountDataBytes(const ReadPlan& plan) {
 // Returns the data of `planned`, given the bytes at `planned.blocks`, or kCorrupt.
 Result<Buffer> VerifyExtent(const PlannedExtent& planned, const Buffer& blocks);
 
+enum class Durability : uint8_t {
+  kVolatile,  // Until the next flush.
+  kFlushed,   // So is every write that had completed before it was scheduled.
+};
+
 // Lets the store's own work (index pages, checkpoints, cleaning) share the disk with client jobs.
 class StoreScheduler {
  public:
@@ -61,8 +71,9 @@ class StoreScheduler {
 
   // Reads `range`, which need not be aligned, in `job`'s turn.
   virtual void ScheduleRead(JobId job, DiskRange range, Callback<Buffer> done) = 0;
-  // Writes the aligned `data` outside the log in `job`'s turns, and invokes `done` when it is durable.
-  virtual void ScheduleWrite(JobId job, uint64_t address, Buffer data, Callback<void> done) = 0;
+  // Writes the aligned `data` outside the log in `job`'s turns. Writes may be reordered.
+  virtual void ScheduleWrite(JobId job, uint64_t address, Buffer data, Durability durability,
+                             Callback<void> done) = 0;
   // Runs `append`, which appends about `size` bytes to the log, in `job`'s turn. The scheduler then
   // writes and flushes the log as it does after Store::Append.
   virtual void ScheduleAppend(JobId job, uint64_t size, Task append) = 0;
@@ -128,6 +139,9 @@ class Store {
   virtual const std::optional<Error>& GetFailure() const = 0;
   virtual StoreUsage GetUsage() const = 0;
 
+  // Chunks share the disk's space with the objects, and appear in none of the queries below.
+  virtual ChunkStore& GetChunks() = 0;
+
   // Returns true if Append can proceed, false if the caller must wait for NotifyLogChanged while the
   // cleaner frees a zone, and kNoSpace if the reserve is used up too. Records without a payload have a
   // reserve of their own. Client writes are refused earlier, by StoreUsage::free_bytes.
@@ -147,11 +161,12 @@ class Store {
   // Submits a flush, which commits every record that lies wholly in the slices submitted so far.
   virtual void Flush(Task done) = 0;
 
-  // These use only memory.
+  // These use only memory. A summary's data end and digest include the object's eviction records.
   virtual std::optional<ObjectSummary> FindObject(const ObjectId& object) const = 0;
   // Returns up to `max_count` objects of `first.group`, in order, starting at `first`.
   virtual std::vector<ObjectSummary> ListObjects(const ObjectId& first, size_t max_count) const = 0;
   virtual std::vector<GroupId> ListGroups() const = 0;
+  virtual std::vector<EvictionRecord> ListEvictions(const ObjectId& object) const = 0;
   // Returns the epoch of the group's CompleteEpochRecord, or epoch 0.
   virtual Epoch GetCompleteEpoch(GroupId group) const = 0;
   // Returns the epoch of the group's last CompleteEpochRecord, or epoch 0, unless a DiscardRecord or

@@ -102,6 +102,8 @@ class Model {
   void ApplyAlternative(const EmptyJoinRecord& /*record*/) {}
   void ApplyAlternative(const StaleObjectRecord& /*record*/) {}
   void ApplyAlternative(const CompleteEpochRecord& /*record*/) {}
+  void ApplyAlternative(const DeleteChunksRecord& /*record*/) {}
+  void ApplyAlternative(const EvictExtentsRecord& /*record*/) {}
 
   ModelState state_;
 };

@@ -60,6 +60,16 @@ bool ZoneTable::ExtendLog(uint64_t position) {
   return true;
 }
 
+bool ZoneTable::ShortenLog(uint64_t position) {
+  const size_t old_count = log_zones_.size();
+  for (; !log_zones_.empty() && GetLogEnd() - geometry_.zone_size > position; log_zones_.pop_back()) {
+    next_zone_ = log_zones_.back();
+    zones_[next_zone_].state = State::kFree;
+    free_zones_.insert(next_zone_);
+  }
+  return log_zones_.size() != old_count;
+}
+
 void ZoneTable::CloseZonesBefore(uint64_t position) {
   for (; (first_open_index_ + 1) * geometry_.zone_size <= position; ++first_open_index_) {
     const uint32_t zone = log_zones_[first_open_index_ - first_log_index_];

@@ -9,8 +9,8 @@
 
 namespace fairfs::store {
 
-// A zone is free, then open (for the log or the cleaner), then closed (all its records are applied). A
-// checkpoint releases the closed zones without live bytes, and they are free again once they have no pin.
+// A zone is free, then open (for the log, the cleaner or chunks), then closed (all its records are applied).
+// A checkpoint releases the closed zones without live bytes, and they are free again once they have no pin.
 class ZoneTable {
  public:
   explicit ZoneTable(const Superblock& superblock);
@@ -28,6 +28,8 @@ class ZoneTable {
   std::vector<uint32_t> ListLogZones() const { return {log_zones_.begin(), log_zones_.end()}; }
   // Opens free zones, in order of address, until the log reaches `position`. Returns false if it cannot.
   bool ExtendLog(uint64_t position);
+  // Frees the log's zones that lie wholly past `position`. Returns false if there are none.
+  bool ShortenLog(uint64_t position);
   void CloseZonesBefore(uint64_t position);
   // Opens the free zone that the log would reach last. Requires a free zone.
   uint32_t OpenZoneOutsideLog();
@@ -54,7 +56,7 @@ class ZoneTable {
 
   struct Zone {
     uint64_t live_bytes = 0;
-    uint64_t end_log_index = 0;  // Follows its log index. 0 if the cleaner filled it, or if it is unknown.
+    uint64_t end_log_index = 0;  // Follows its log index. 0 outside the log, or if it is unknown.
     State state = State::kClosed;
     bool has_checkpoint = false;
     bool has_deletions = false;  // Since it was last free.

@@ -9,7 +9,7 @@ target_compile_definitions(formats_test PRIVATE FAIRFS_RELEASED_DISKS="${CMAKE_C
 fairfs_add_test(formats_test)
 
 add_executable(format_pins_test format_pins.cc disk_pins_test.cc metadata_pins_test.cc wire_pins_test.cc)
-target_link_libraries(format_pins_test fairfs_fakes fairfs_store fairfs_request_list GTest::gtest_main)
+target_link_libraries(format_pins_test fairfs_erasure fairfs_fakes fairfs_store fairfs_request_list GTest::gtest_main)
 set_source_files_properties(format_pins.cc PROPERTIES
                             COMPILE_DEFINITIONS FAIRFS_PINS_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/pins")
 add_custom_target(rewrite_format_pins COMMAND ${CMAKE_COMMAND} -E env FAIRFS_REWRITE_PINS=1 $<TARGET_FILE:format_pins_test>)

@@ -6,6 +6,7 @@
 #include "metadata/log_replica.h"
 #include "metadata/peer_messages.h"
 #include "metadata/schema.h"
+#include "protocol/migration.h"
 
 namespace fairfs {
 namespace {
@@ -34,6 +35,7 @@ TEST(FormatPinsTest, MetadataFormatIsUnchanged) {
                 AppendRecord, BackupObjectRecord, Counters, DeletionRecord, HandleRecord, Inode, HeldLock,
                 SessionRecord, QuotaRecord, ReplyRecord, SegmentLayout, TruncationRecord, MembershipRecord>();
   pins.AddTypes<AppliedPosition, LogHead, LogEntryKind, StoredEntry, WitnessRecord, BackupFrameHeader>();
+  pins.AddTypes<CodeSetTable, SegmentBases, AttemptRecord>();
   pins.AddBytes("value of a directory entry", Encode(FileId{0x0102}));
   pins.AddBytes("value of a file's groups", Encode(std::vector{GroupId{1}, GroupId{2}}));
   pins.AddBytes("value of deletion witnesses", Encode(std::vector{DiskId{1}, DiskId{2}}));

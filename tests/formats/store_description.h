@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "store/chunk_store.h"
 #include "store/store_harness.h"
 
 namespace fairfs {
@@ -37,6 +38,10 @@ inline std::string DescribeObject(StoreHarness& harness, const ObjectSummary& su
                         extent.version.sequence,
                         extent.is_hole ? "hole" : fmt::format("{:x}", ComputeChecksum(data)));
   }
+  for (const auto& [range, version, base, data_end] : harness.store->ListEvictions(object)) {
+    text += fmt::format("  {} to {} evicted up to {}.{} for base {}, end {}\n", range.begin, range.end,
+                        version.epoch, version.sequence, base, data_end);
+  }
   return text;
 }
 
@@ -66,6 +71,13 @@ inline std::string DescribeStore(StoreHarness& harness, ExtentBounds bounds = Ex
                           entry.id.sequence, entry.id.completed_below, entry.version.epoch,
                           entry.version.sequence);
     }
+  }
+  ChunkStore& chunks = harness.store->GetChunks();
+  for (const ChunkSummary& chunk : chunks.ListChunks({}, SIZE_MAX)) {
+    const auto scrubbed = WaitForResult<ChunkDescription>(
+        harness.executor, [&](auto done) { chunks.ScrubChunk(chunk.id, std::move(done)); });
+    text += fmt::format("{}: file {}, length {}, digest {:x}\n", FormatChunkId(chunk.id),
+                        scrubbed.value().file, chunk.length, chunk.digest);
   }
   return text;
 }

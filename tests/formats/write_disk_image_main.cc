@@ -5,6 +5,7 @@
 #include <set>
 
 #include "formats/store_description.h"
+#include "store/chunk_harness.h"
 #include "store/format.h"
 
 namespace fairfs {
@@ -56,6 +57,12 @@ class ImageWriter {
     Append(CommittedVersionsRecord{group, {{Epoch{2}, sequence_}}});
     Append(EmptyJoinRecord{group, Epoch{2}});
     Append(StaleObjectRecord{object});
+    AppendWrite({group, object.file, 3}, 100);
+    Append(EvictExtentsRecord{{group, object.file, 3},
+                              {{0, kMiB}, {Epoch{2}, sequence_}, BaseId{sequence_}, 100}});
+    const BaseId base{1 + random_() % 4};
+    Append(DeleteChunksRecord{{base}});
+    FAIRFS_CHECK(harness_.WriteChunk(DescribeTestChunk(base.value, base.value * 10'000)).has_value());
   }
 
   void Append(Record record, const Buffer& payload = {}) {
@@ -78,7 +85,7 @@ class ImageWriter {
     return kinds.size() == std::variant_size_v<store::LogEntry> - 1 + std::variant_size_v<Record>;
   }
 
-  StoreHarness harness_{kImageSize};
+  ChunkHarness harness_{kImageSize};
   std::mt19937_64 random_{1};
   uint64_t sequence_ = 100;
 };

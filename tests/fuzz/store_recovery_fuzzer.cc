@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "common/codec.h"
+#include "store/chunk_harness.h"
 #include "store/index.h"
-#include "store/store_harness.h"
 
 namespace fairfs {
 namespace {
@@ -21,10 +21,18 @@ struct Mutation {
   uint32_t offset = 0;
 };
 
-// The start of a disk with a checkpoint, pages with deltas, and records of each kind to replay.
-std::string BuildDiskPrefix() {
+// The parts of a disk that are not zeros. The chunks' data is in the suffix, which is not mutated.
+struct DiskImage {
+  std::string prefix;
+  std::string suffix;
+};
+
+ChunkDescription DescribeChunk(uint64_t number) { return DescribeTestChunk(number, 5000); }
+
+// A disk with a checkpoint, pages with deltas, and records of each kind to replay.
+DiskImage BuildDiskImage() {
   spdlog::set_level(spdlog::level::off);
-  StoreHarness harness(kDiskSize, {.zone_size = 32 * kKiB});
+  ChunkHarness harness(kDiskSize, {.zone_size = 32 * kKiB});
   uint64_t sequence = 0;
   for (const int write_count : {30, 1, 4}) {
     FAIRFS_CHECK(harness.Open());
@@ -38,10 +46,14 @@ std::string BuildDiskPrefix() {
     }
     FAIRFS_CHECK(harness.Append(DiscardRecord{{GroupId{1}, FileId{1}}, {{0, 2000, {Epoch{1}, 3}}}}));
     FAIRFS_CHECK(harness.Append(DeleteFilesRecord{{FileId{sequence + 1}}}));
+    FAIRFS_CHECK(harness.WriteChunk(DescribeChunk(sequence)));
+    FAIRFS_CHECK(harness.Append(DeleteChunksRecord{{BaseId{1}}, {DescribeChunk(2).id}}));
+    FAIRFS_CHECK(harness.Append(
+        EvictExtentsRecord{{GroupId{1}, FileId{1}, 1}, {{0, kMiB}, {Epoch{1}, 4}, BaseId{sequence}, 9}}));
   }
-  std::string bytes(harness.image->Read(0, kDiskSize).view());
-  bytes.resize(AlignUp(bytes.find_last_not_of('\0') + 1, kBlockSize));
-  return bytes;
+  const std::string bytes(harness.image->Read(0, kDiskSize).view());
+  return {bytes.substr(0, AlignUp(bytes.find_last_not_of('\0', kDiskSize / 2) + 1, kBlockSize)),
+          bytes.substr(AlignDown(bytes.find_first_not_of('\0', kDiskSize / 2), kBlockSize))};
 }
 
 void MutateByte(const Mutation& mutation, std::span<char> bytes) {
@@ -138,12 +150,19 @@ bool ApplyMutation(const Mutation& mutation, std::string& disk) {
   return kind >= 2;
 }
 
-void RecoverAndRead(const std::string& disk, bool is_forged) {
-  StoreHarness harness(kDiskSize);
-  harness.image->Write(0, Buffer::CopyFrom(disk));
+void RecoverAndRead(const std::string& prefix, const std::string& suffix, bool is_forged) {
+  ChunkHarness harness(kDiskSize);
+  harness.image->Write(0, Buffer::CopyFrom(prefix));
+  harness.image->Write(kDiskSize - suffix.size(), Buffer::CopyFrom(suffix));
   const Result<void> opened = harness.Open();
   FAIRFS_CHECK(!IsError(opened, ErrorCode::kDeadlineExceeded));
   if (!opened) return;
+  for (const ChunkSummary& chunk : harness.GetChunks().ListChunks({}, SIZE_MAX)) {
+    const Result<ChunkDescription> scrubbed = harness.ScrubChunk(chunk.id);
+    FAIRFS_CHECK(scrubbed || IsError(scrubbed, ErrorCode::kCorrupt) ||
+                 (is_forged && IsError(scrubbed, ErrorCode::kNotFound)));
+    FAIRFS_CHECK(is_forged || !scrubbed || harness.VerifyChunk(DescribeChunk(chunk.id.base.value)));
+  }
   for (const GroupId group : harness.store->ListGroups()) {
     for (const ObjectSummary& summary : harness.store->ListObjects({group}, SIZE_MAX)) {
       const auto extents = harness.VerifyPlan(harness.PlanRead(summary.object));
@@ -162,14 +181,14 @@ void RecoverAndRead(const std::string& disk, bool is_forged) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace fairfs;
   constexpr int kMaxMutationCount = 4;
-  static const std::string kDiskPrefix = BuildDiskPrefix();
-  std::string disk = kDiskPrefix;
+  static const DiskImage kImage = BuildDiskImage();
+  std::string disk = kImage.prefix;
   std::string_view input(reinterpret_cast<const char*>(data), size);
   bool is_forged = false;
   Mutation mutation;
   for (int count = 0; count < kMaxMutationCount && ConsumeEncoded(input, mutation); ++count) {
     if (mutation.value != 0) is_forged |= ApplyMutation(mutation, disk);
   }
-  if (disk != kDiskPrefix) RecoverAndRead(disk, is_forged);
+  if (disk != kImage.prefix) RecoverAndRead(disk, kImage.suffix, is_forged);
   return 0;
 }

@@ -1,0 +1,135 @@
+// Messages about the chunks on one disk of a storage server. Types 180 to 199.
+#pragma once
+
+#include "protocol/base.h"
+#include "protocol/capability.h"
+#include "protocol/cluster_map.h"
+#include "protocol/scheduling_messages.h"
+#include "rpc/typed_rpc.h"
+
+namespace fairfs {
+
+// A piece is a range of a chunk that one request carries. It starts at a multiple of kChecksumBlockSize, and
+// ends at one or at the end of the chunk.
+inline constexpr uint64_t kMaxPieceLength = kMiB;
+
+// One writer's transfer of one chunk. The server forgets it at a restart, and after kUploadTimeout without a
+// request; its requests then fail with kNotFound, and the writer may begin another.
+struct UploadTarget {
+  DiskId disk;
+  uint64_t upload_id = 0;  // Random.
+
+  friend auto operator<=>(const UploadTarget&, const UploadTarget&) = default;
+};
+
+inline constexpr Duration kUploadTimeout = 60s;
+
+// Reserves the chunk's space. Idempotent.
+struct CreateChunkRequest {
+  static constexpr MessageType kType = 180;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = EmptyReply;
+
+  UploadTarget target;
+  FileSystemIdentity file_system;  // Of the sender's map. A shard with another refuses the request.
+  ChunkDescription description;
+  JobId job;            // Is charged for the upload. kRepairJob may use the disk's reserve.
+  uint64_t stream = 0;  // See ChunkStore::CreateChunk.
+};
+
+// Writes the piece in the payload. Idempotent. Nothing is durable before the seal.
+struct WriteChunkRequest {
+  static constexpr MessageType kType = 181;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = ServiceReceipt;
+
+  UploadTarget target;
+  RequestTag tag;
+  uint64_t offset = 0;
+  std::vector<uint32_t> checksums;  // ComputeBlockChecksums of the payload.
+};
+
+struct SealChunkReply {
+  uint64_t incarnation = 0;  // Of the disk. The base may commit only while the cluster map has this one.
+};
+
+// Makes the chunk durable and readable, once all its pieces have been admitted. Idempotent.
+struct SealChunkRequest {
+  static constexpr MessageType kType = 182;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = SealChunkReply;
+
+  UploadTarget target;
+};
+
+struct ReadChunkReply {
+  ServiceReceipt receipt;
+  std::vector<uint32_t> checksums;  // Of the payload, as the chunk's writer computed them.
+};
+
+// Reads a piece. Fails with kNotFound if the disk has no such chunk of `file`, and with kCorrupt on damage.
+struct ReadChunkRequest {
+  static constexpr MessageType kType = 183;
+  static constexpr Access kAccess = Access::kAnyPeer;
+  using Reply = ReadChunkReply;
+
+  DiskId disk;
+  ChunkId chunk;
+  FileId file;
+  Capability capability;
+  RequestTag tag;
+  uint64_t offset = 0;
+  uint32_t length = 0;
+};
+
+struct ChunkSummary {
+  ChunkId id;
+  FileId file;
+  uint64_t length = 0;
+  uint64_t digest = 0;         // Of the data and the description.
+  bool is_unreadable = false;  // Its index page is lost. Damage to its data shows only when that is read.
+
+  friend bool operator==(const ChunkSummary&, const ChunkSummary&) = default;
+};
+
+struct ListChunksReply {
+  std::vector<ChunkSummary> chunks;  // In order of id, and so by code set; empty at the end.
+};
+
+// Lists one page of the disk's chunks from `first` on.
+struct ListChunksRequest {
+  static constexpr MessageType kType = 184;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = ListChunksReply;
+
+  DiskId disk;
+  ChunkId first;
+};
+
+// Reads the chunk's description as kRepairJob, or verifies all of it as kScrubJob if `is_scrub`.
+struct InspectChunkRequest {
+  static constexpr MessageType kType = 185;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = ChunkDescription;
+
+  DiskId disk;
+  ChunkId chunk;
+  bool is_scrub = false;
+};
+
+inline constexpr size_t kMaxChunkDeletionCount = 1024;  // Of both lists together.
+
+// Durably deletes `chunks`, and every chunk of `bases`. Idempotent. An upload may still add such a chunk
+// later.
+struct DeleteChunksRequest {
+  static constexpr MessageType kType = 186;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = EmptyReply;
+
+  DiskId disk;
+  FileSystemIdentity file_system;  // See CreateChunkRequest.
+  std::vector<BaseId> bases;
+  std::vector<ChunkId> chunks;
+};
+
+}  // namespace fairfs

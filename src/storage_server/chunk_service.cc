@@ -1,0 +1,197 @@
+#include "storage_server/chunk_service.h"
+
+#include "protocol/extent_messages.h"
+
+namespace fairfs {
+namespace {
+
+constexpr size_t kMaxUploadCount = 65536;
+constexpr size_t kListPageSize = 4096;
+
+ChunkStore& GetChunks(ServedDisk& disk) { return disk.engine()->GetStore().GetChunks(); }
+
+// Leaves the space that replica groups have been promised, and the reserve for repairs.
+Result<void> CheckSpace(ServedDisk& disk, JobId job, uint64_t length) {
+  SpaceLedger& ledger = disk.replicas()->context().space;
+  const uint64_t free_bytes = ledger.AdjustUsage(disk.engine()->GetStore().GetUsage()).free_bytes;
+  if (length > free_bytes && job != kRepairJob)
+    return MakeError(ErrorCode::kNoSpace, "a chunk of {} bytes exceeds the {} free bytes", length,
+                     free_bytes);
+  // The store counts the chunk from its creation on.
+  FAIRFS_RETURN_IF_ERROR(ledger.AcquireRepairSpace(length, free_bytes));
+  ledger.ReleaseRepairSpace(length);
+  return {};
+}
+
+}  // namespace
+
+ChunkService::ChunkService(Executor& executor, Dispatcher& dispatcher, const CapabilityKey& capability_key,
+                           RequestAdmitter& admitter, DiskFinder find_disk)
+    : executor_(executor),
+      capability_key_(capability_key),
+      admitter_(admitter),
+      find_disk_(std::move(find_disk)) {
+  dispatcher.Register<CreateChunkRequest>(
+      [this](const Peer&, const CreateChunkRequest& request, auto done) { done(CreateChunk(request)); });
+  dispatcher.RegisterWithPayload<WriteChunkRequest>(
+      [this](const Peer&, auto request, Buffer payload, auto done) {
+        WriteChunk(std::move(request), std::move(payload), std::move(done));
+      });
+  dispatcher.Register<SealChunkRequest>([this](const Peer&, const SealChunkRequest& request, auto done) {
+    SealChunk(request, std::move(done));
+  });
+  dispatcher.RegisterWithPayload<ReadChunkRequest>(
+      [this](const Peer& peer, const auto& request, const Buffer&, auto done) {
+        ReadChunk(peer, request, std::move(done));
+      });
+  dispatcher.Register<ListChunksRequest>([this](const Peer&, const ListChunksRequest& request, auto done) {
+    const Result<ServedDisk*> disk = find_disk_(request.disk);
+    if (!disk) return done(ForwardError(disk));
+    done(ListChunksReply{GetChunks(**disk).ListChunks(request.first, kListPageSize)});
+  });
+  dispatcher.Register<InspectChunkRequest>(
+      [this](const Peer&, const InspectChunkRequest& request, auto done) {
+        const Result<ServedDisk*> disk = find_disk_(request.disk);
+        if (!disk) return done(ForwardError(disk));
+        if (request.is_scrub) return GetChunks(**disk).ScrubChunk(request.chunk, std::move(done));
+        GetChunks(**disk).ReadDescription(request.chunk, kRepairJob, std::move(done));
+      });
+  dispatcher.Register<DeleteChunksRequest>([this](const Peer&, DeleteChunksRequest request, auto done) {
+    DeleteChunks(std::move(request), std::move(done));
+  });
+  lifetime_.SchedulePeriodically(executor_, kUploadTimeout / 4, [this] {
+    std::erase_if(uploads_, [now = executor_.GetTime()](const auto& entry) {
+      return now - entry.second.request_time > kUploadTimeout;
+    });
+  });
+}
+
+Result<ServedDisk*> ChunkService::FindDisk(DiskId id, const FileSystemIdentity& sender) const {
+  Result<ServedDisk*> disk = find_disk_(id);
+  FAIRFS_RETURN_IF_ERROR(disk);
+  const FileSystemIdentity own = (*disk)->replicas()->context().map.GetIdentity();
+  if (sender == own) return disk;
+  return MakeError(ErrorCode::kUnavailable,
+                   "the sender has file system {:x} with restore_stamp {}, and disk {} has {:x} with {}",
+                   sender.id, sender.restore_stamp, id, own.id, own.restore_stamp);
+}
+
+Result<std::pair<ServedDisk*, ChunkService::Upload*>> ChunkService::FindUpload(const UploadTarget& target) {
+  const Result<ServedDisk*> disk = find_disk_(target.disk);
+  FAIRFS_RETURN_IF_ERROR(disk);
+  const auto upload = uploads_.find(target);
+  if (upload == uploads_.end())
+    return MakeError(ErrorCode::kNotFound, "disk {} has no upload {:x}", target.disk, target.upload_id);
+  upload->second.request_time = executor_.GetTime();
+  return std::pair(*disk, &upload->second);
+}
+
+Result<EmptyReply> ChunkService::CreateChunk(const CreateChunkRequest& request) {
+  const Result<ServedDisk*> disk = FindDisk(request.target.disk, request.file_system);
+  FAIRFS_RETURN_IF_ERROR(disk);
+  if (const auto upload = FindUpload(request.target)) {
+    if (upload->second->chunk == request.description.id) return EmptyReply();
+    return MakeError(ErrorCode::kAlreadyExists, "upload {:x} is of {}", request.target.upload_id,
+                     FormatChunkId(upload->second->chunk));
+  }
+  if (uploads_.size() >= kMaxUploadCount)
+    return MakeError(ErrorCode::kUnavailable, "the shard has the maximum of {} uploads", kMaxUploadCount);
+  const Result<uint64_t> length = ValidateChunkDescription(request.description);
+  FAIRFS_RETURN_IF_ERROR(length);
+  FAIRFS_RETURN_IF_ERROR(CheckSpace(**disk, request.job, *length));
+  Result<std::unique_ptr<ChunkWriter>> writer =
+      GetChunks(**disk).CreateChunk(request.description, request.job, request.stream);
+  FAIRFS_RETURN_IF_ERROR(writer);
+  uploads_[request.target] = {request.description.id, request.job, std::move(*writer), executor_.GetTime()};
+  return EmptyReply();
+}
+
+void ChunkService::WriteChunk(WriteChunkRequest request, Buffer payload,
+                              ReplyCallback<WriteChunkRequest> done) {
+  const auto found = FindUpload(request.target);
+  if (!found) return done(ForwardError(found));
+  const auto [disk, upload] = *found;
+  const RequestTag tag = request.tag;
+  if (tag.job != upload->job) {
+    return done(MakeError(ErrorCode::kInvalidArgument, "job {:x} differs from the upload's job {:x}", tag.job,
+                          upload->job));
+  }
+  const uint64_t size = std::min(payload.size(), kMaxPieceLength);
+  if (const auto deferral = disk->admission().Admit(tag, /*is_write=*/true, size))
+    return done(WithPayload<ServiceReceipt>{*deferral});
+  disk->queue().RecordArrival(tag, /*is_write=*/true, size);
+  upload->writer->WritePiece(
+      request.offset, std::move(payload), std::move(request.checksums),
+      [this, disk = disk, tag, size, start_time = executor_.GetTime(),
+       done = std::move(done)](Result<void> result) mutable {
+        ServiceReceipt receipt{.cost = size, .queue_time = executor_.GetTime() - start_time};
+        admitter_.FinishRequest(*disk, tag, /*is_write=*/true, size, start_time, result ? &receipt : nullptr);
+        if (!result) return done(ForwardError(result));
+        done(WithPayload<ServiceReceipt>{receipt});
+      });
+}
+
+void ChunkService::SealChunk(const SealChunkRequest& request, Callback<SealChunkReply> done) {
+  const auto found = FindUpload(request.target);
+  if (!found) return done(ForwardError(found));
+  found->second->writer->Seal(
+      [incarnation = found->first->incarnation(), done = std::move(done)](Result<void> result) mutable {
+        if (!result) return done(ForwardError(result));
+        done(SealChunkReply{incarnation});
+      });
+}
+
+void ChunkService::ReadChunk(const Peer& peer, const ReadChunkRequest& request,
+                             ReplyCallback<ReadChunkRequest> done) {
+  const Result<void> allowed = capability_key_.CheckAccess(
+      peer, request.capability, {request.file, FileAccess::kRead, request.tag.job}, executor_.GetWallTime());
+  const Result<ServedDisk*> found = allowed ? find_disk_(request.disk) : ForwardError(allowed);
+  if (!found) return done(ForwardError(found));
+  ServedDisk& disk = **found;
+  if (const auto summary = GetChunks(disk).FindChunk(request.chunk);
+      !summary || summary->file != request.file) {
+    return done(MakeError(ErrorCode::kNotFound, "disk {} does not have {} of file {}", request.disk,
+                          FormatChunkId(request.chunk), request.file));
+  }
+  const RequestTag& tag = request.tag;
+  const uint64_t size = std::min<uint64_t>(request.length, kMaxPieceLength);
+  if (const auto deferral = disk.admission().Admit(tag, /*is_write=*/false, size))
+    return done(WithPayload<ReadChunkReply>{{*deferral}});
+  auto finish = [this, &disk, tag, size, start_time = executor_.GetTime(),
+                 done = std::move(done)](Result<WithPayload<ReadChunkReply>> reply) mutable {
+    admitter_.FinishRequest(disk, tag, /*is_write=*/false, size, start_time,
+                            reply ? &reply->body.receipt : nullptr);
+    done(std::move(reply));
+  };
+  GetChunks(disk).PlanChunkRead(
+      request.chunk, request.offset, request.length,
+      [&disk, tag, finish = std::move(finish)](Result<ReadPlan> plan) mutable {
+        if (!plan) return finish(ForwardError(plan));
+        std::vector<uint32_t> checksums = ListPieceChecksums(*plan);
+        // The engine's read-ahead follows file offsets across replica groups, which a chunk does not have.
+        disk.engine()->SubmitRead(
+            tag, std::move(*plan), kNoReadAhead,
+            [checksums = std::move(checksums), finish = std::move(finish)](Result<ServedRead> read) mutable {
+              if (!read) return finish(ForwardError(read));
+              finish(
+                  WithPayload<ReadChunkReply>{{read->receipt, std::move(checksums)}, std::move(read->data)});
+            });
+      });
+}
+
+void ChunkService::DeleteChunks(DeleteChunksRequest request, Callback<EmptyReply> done) {
+  const Result<ServedDisk*> disk = FindDisk(request.disk, request.file_system);
+  if (!disk) return done(ForwardError(disk));
+  if (const size_t count = request.bases.size() + request.chunks.size(); count > kMaxChunkDeletionCount) {
+    return done(MakeError(ErrorCode::kLimitExceeded, "{} bases and chunks exceed the maximum {}", count,
+                          kMaxChunkDeletionCount));
+  }
+  (*disk)->engine()->SubmitWrite(
+      {.job = kCleanJob, .ordering_key = executor_.GetWallTime()}, /*is_replica=*/false,
+      DeleteChunksRecord{std::move(request.bases), std::move(request.chunks)}, Buffer(),
+      [done = std::move(done)](const Result<ServiceReceipt>& receipt) mutable {
+        done(receipt ? Result<EmptyReply>() : ForwardError(receipt));
+      });
+}
+
+}  // namespace fairfs

@@ -1,0 +1,49 @@
+// Serves the requests of protocol/chunk_messages.h for the disks of one shard.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "security/capability_key.h"
+#include "storage_server/request_admitter.h"
+#include "store/chunk_store.h"
+
+namespace fairfs {
+
+// Chunks are immutable and their ids are never reused, so no request needs an epoch or a lease.
+class ChunkService {
+ public:
+  // Returns the disk if it is online.
+  using DiskFinder = std::function<Result<ServedDisk*>(DiskId)>;
+
+  // The arguments and the disks must outlive this object.
+  ChunkService(Executor& executor, Dispatcher& dispatcher, const CapabilityKey& capability_key,
+               RequestAdmitter& admitter, DiskFinder find_disk);
+
+ private:
+  struct Upload {
+    ChunkId chunk;
+    JobId job;
+    std::unique_ptr<ChunkWriter> writer;
+    TimePoint request_time;  // Of the latest one.
+  };
+
+  // Also refuses a sender from before a restore, or of another file system.
+  Result<ServedDisk*> FindDisk(DiskId id, const FileSystemIdentity& sender) const;
+  Result<std::pair<ServedDisk*, Upload*>> FindUpload(const UploadTarget& target);
+
+  Result<EmptyReply> CreateChunk(const CreateChunkRequest& request);
+  void WriteChunk(WriteChunkRequest request, Buffer payload, ReplyCallback<WriteChunkRequest> done);
+  void SealChunk(const SealChunkRequest& request, Callback<SealChunkReply> done);
+  void ReadChunk(const Peer& peer, const ReadChunkRequest& request, ReplyCallback<ReadChunkRequest> done);
+  void DeleteChunks(DeleteChunksRequest request, Callback<EmptyReply> done);
+
+  Executor& executor_;
+  const CapabilityKey& capability_key_;
+  RequestAdmitter& admitter_;
+  const DiskFinder find_disk_;
+  std::map<UploadTarget, Upload> uploads_;  // Sealed ones stay, for repeated requests.
+  Lifetime lifetime_;
+};
+
+}  // namespace fairfs
