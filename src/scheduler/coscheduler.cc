@@ -183,7 +183,8 @@ std::vector<Coscheduler::Claim> Coscheduler::ComputeClaims(const std::vector<Com
   }
   std::erase_if(claims,
                 [](const Claim& claim) { return claim.share_fraction + claim.reserved_fraction == 0; });
-  std::ranges::stable_partition(claims, [](const Claim& claim) { return claim.reserved_fraction > 0; });
+  std::stable_partition(claims.begin(), claims.end(),
+                        [](const Claim& claim) { return claim.reserved_fraction > 0; });
   claims.resize(std::min(claims.size(), kMaxClaimCount));
   return claims;
 }
