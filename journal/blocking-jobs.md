@@ -59,6 +59,7 @@ now cost the stream 4% (394 to 378).
 | Flash, collective (4,108 alone) | 1,872, 7,949 | 3,865, 1,189 |
 | A stream with 512 MiB in flight | | 218, 97 |
 | `main-job-small`, three seeds | 423, 420, 418 | The same |
+| `main-job` for 12 s; the worst read p99 of a job | 3,114; 13.8 ms | 3,120; 14.0 ms |
 
 Seeds 2 and 3 give the writers 240 and 242, and the collective 330 and 328.
 
