@@ -66,6 +66,8 @@ void InspectWaitingLogs(const std::vector<Result<ConsensusStatus>>& statuses, Co
     if (!status) continue;
     for (const EtcdMemberReport& report : status->waiting_members) {
       state.has_waiting_log |= report.has_log;
+      uint64_t& offer_number = state.offer_numbers[report.index];
+      offer_number = std::max(offer_number, report.offer_number);
       // Its last entry may be uncommitted.
       if (has_quorum && report.has_log && report.is_in_doubt && report.position.log_id == applied.log_id &&
           report.position.index > applied.index + 1) {
@@ -73,6 +75,18 @@ void InspectWaitingLogs(const std::vector<Result<ConsensusStatus>>& statuses, Co
       }
     }
   }
+}
+
+// A member that no longer reports may be forming its cluster, so only its withdrawal ends `accepted`.
+std::optional<FoundingOffer> ChooseOffer(const ConsensusState& state, std::optional<FoundingOffer> accepted) {
+  if (accepted) {
+    const auto latest = state.offer_numbers.find(accepted->member_index);
+    if (latest == state.offer_numbers.end() || latest->second <= accepted->number) return accepted;
+  }
+  for (const auto& [index, number] : state.offer_numbers) {
+    if (number % 2 == 1) return FoundingOffer{index, number};
+  }
+  return std::nullopt;
 }
 
 // With `log_id`, sends `request` only while a server with that log is up, and to none with another log.
@@ -201,11 +215,12 @@ Result<void> RestartMetadataLog(AdminClient& client) {
   const auto no_metadata_error =
       MakeError(ErrorCode::kNotFound, "no metadata server that answers has any metadata; restore a backup");
   if (!state.may_have_metadata && !state.has_waiting_log) return no_metadata_error;
-  const AcceptMetadataLossRequest request{((state.witnessed_index >> kRestartIndexShift) + 1)
-                                          << kRestartIndexShift};
+  AcceptMetadataLossRequest request{((state.witnessed_index >> kRestartIndexShift) + 1)
+                                    << kRestartIndexShift};
   const TimePoint deadline = Clock::now() + kRestartTimeout;
   while (state.witnessed_index < request.restart_index || state.is_in_doubt ||
          !client.CallLeader(GetUsageRequest(), kStatusTimeout)) {
+    request.accepted_offer = ChooseOffer(state, request.accepted_offer);
     FAIRFS_RETURN_IF_ERROR(SendAcceptance(client, state, request, latest_log_id));
     std::this_thread::sleep_for(kPollInterval);
     state = ObserveConsensus(client);

@@ -1,6 +1,7 @@
 // What the metadata servers report about themselves and about etcd, with or without a leader.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -23,6 +24,7 @@ struct ConsensusState {
   bool has_waiting_log = false;    // An etcd member that waits has a log.
   // An etcd member that waits beside a quorum, with entries that no metadata server has applied.
   std::optional<uint32_t> member_ahead_of_quorum;
+  std::map<uint32_t, uint64_t> offer_numbers;  // By etcd member; see EtcdMemberReport.
   uint64_t witnessed_index = 0;
   // Of each metadata server's directory: 0 if that is empty, and nothing if the server does not answer.
   std::vector<std::optional<uint64_t>> log_ids;

@@ -62,7 +62,10 @@ class EtcdLauncher {
         key_(identity.key),
         programs_(std::move(programs)),
         client_(config, identity.transport_options),
-        report_{.index = index} {}
+        report_{.index = index} {
+    // Exceeds the numbers of an earlier launcher.
+    report_.offer_number = 2 * (std::chrono::system_clock::now().time_since_epoch() / 1ms);
+  }
 
   Result<void> Run(bool is_bootstrap) {
     FAIRFS_RETURN_IF_ERROR(InspectDirectory());
@@ -181,6 +184,8 @@ class EtcdLauncher {
       observation.witnessed_marks.push_back(status->is_superseded ? LogMark() : status->replica.witnessed);
       observation.has_metadata |= status->replica.applied_index != 0;
       observation.is_loss_accepted |= status->is_loss_accepted;
+      observation.is_own_offer_accepted |=
+          status->accepted_offer == FoundingOffer{report_.index, report_.offer_number};
       removed_servers.insert(status->removed_servers.begin(), status->removed_servers.end());
       if (const std::optional<DiskEvidence>& evidence = status->disk_evidence) {
         observation.disk_marks.push_back(evidence->mark);
@@ -252,6 +257,8 @@ class EtcdLauncher {
     });
   }
 
+  bool IsOffering() const { return report_.offer_number % 2 == 1; }
+
   Result<void> StartWithoutQuorum() {
     EtcdObservation observation = Report(std::string(report_.reason), report_.is_in_doubt);
     for (size_t index = 0; index < observation.members.size(); ++index) {
@@ -266,8 +273,8 @@ class EtcdLauncher {
     if (is_log_foreign) report_.has_log = false;  // Members that are starting reveal no log id.
     if (action != EtcdStartAction::kWaitForLate)
       late_member_deadline_ = Clock::now() + kLateEtcdMemberTimeout;
+    if (action != EtcdStartAction::kStartAlone && IsOffering()) ++report_.offer_number;
     // A metadata server that has just started knows of an accepted loss before it has every member's report.
-    // And a member that has just started may have formed its own cluster, which this one must join.
     if (!observation.is_loss_accepted ||
         (action != EtcdStartAction::kStart && action != EtcdStartAction::kStartAlone)) {
       forced_start_time_ = TimePoint::max();
@@ -277,7 +284,11 @@ class EtcdLauncher {
     }
     if (action == EtcdStartAction::kStart || Clock::now() > late_member_deadline_)
       return ExecuteEtcd(programs_.BuildCommand(member_.client_address));
-    if (action == EtcdStartAction::kStartAlone) return StartAlone();
+    if (action == EtcdStartAction::kStartAlone) {
+      if (IsOffering()) return observation.is_own_offer_accepted ? StartAlone() : Result<void>();
+      ++report_.offer_number;
+      return {};
+    }
     Report(reason, action == EtcdStartAction::kWaitInDoubt);
     return action == EtcdStartAction::kStartAsVoter ? RunTrial(/*may_campaign=*/false) : Result<void>();
   }

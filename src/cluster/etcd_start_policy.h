@@ -34,7 +34,8 @@ struct EtcdObservation {
   std::vector<LogMark> disk_marks;  // See DiskEvidence.
   // How many more storage servers must report their disks before `disk_marks` counts as complete.
   size_t missing_storage_server_count = 0;
-  bool has_metadata = false;  // A metadata server has state, even if that precedes a restore.
+  bool is_own_offer_accepted = false;  // See FoundingOffer.
+  bool has_metadata = false;           // A metadata server has state, even if that precedes a restore.
 };
 
 enum class EtcdStartAction : uint8_t {

@@ -50,6 +50,7 @@ void ConsensusReporter::RegisterHandlers(Dispatcher& dispatcher) {
   dispatcher.Register<AcceptMetadataLossRequest>(
       [this](const Peer&, const AcceptMetadataLossRequest& request, Callback<EmptyReply> done) {
         replica_.AcceptLoss(request.restart_index);
+        accepted_offer_ = request.accepted_offer;
         done(EmptyReply());
       });
 }
@@ -69,7 +70,8 @@ ConsensusStatus ConsensusReporter::BuildStatus() const {
                          .is_log_full = trimmer_.IsLogFull(),
                          .release = GetRelease(),
                          .is_superseded = is_superseded_,
-                         .user_verification_failure = GetUserVerificationFailure()};
+                         .user_verification_failure = GetUserVerificationFailure(),
+                         .accepted_offer = accepted_offer_};
   const TimePoint now = executor_.GetTime();
   for (const auto& [index, member] : waiting_members_) {
     if (now - member.report_time < kMaxReportAge) status.waiting_members.push_back(member.report);

@@ -33,6 +33,7 @@ class ConsensusReporter {
   const LogTrimmer& trimmer_;
   KeyValueStore& store_;
   bool is_superseded_ = false;
+  std::optional<FoundingOffer> accepted_offer_;
   std::map<uint32_t, WaitingMember> waiting_members_;
   std::map<ServerId, TimePoint> map_holder_times_;  // When each last reported that it holds a cluster map.
   std::map<ServerId, TimePoint> disk_report_times_;

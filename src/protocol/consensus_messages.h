@@ -37,6 +37,14 @@ struct ReplicaStatus {
   std::optional<WallTime> report_time;  // Of the leader; see ReportClock.
 };
 
+// Identifies one offer of an etcd member to form a new cluster after an accepted loss.
+struct FoundingOffer {
+  uint32_t member_index = 0;
+  uint64_t number = 0;
+
+  friend bool operator==(const FoundingOffer&, const FoundingOffer&) = default;
+};
+
 // Describes an etcd member that is not serving yet.
 struct EtcdMemberReport {
   static constexpr size_t kRequiredFieldCount = 6;
@@ -50,6 +58,8 @@ struct EtcdMemberReport {
   uint64_t member_id = 0;
   std::vector<uint64_t> cluster_member_ids;  // According to its log. Empty if unknown.
   bool has_pending_addition = false;         // It has asked a single member to add it, and has no log yet.
+  // Odd while it makes the FoundingOffer with this number. Rises with each offer and each withdrawal.
+  uint64_t offer_number = 0;
 };
 
 // What the disks of running storage servers know of the log; see WitnessLogRecord.
@@ -76,6 +86,7 @@ struct ConsensusStatus {
   std::optional<DiskEvidence> disk_evidence;
   // Only for a ReportEtcdMemberRequest: the storage servers whose disks are all removed in its store.
   std::vector<uint32_t> removed_servers;
+  std::optional<FoundingOffer> accepted_offer;  // Of the last AcceptMetadataLossRequest.
 };
 
 // The reply describes probes of the etcd members that began after the request arrived.
@@ -102,6 +113,8 @@ struct AcceptMetadataLossRequest {
   using Reply = EmptyReply;
 
   uint64_t restart_index = 0;  // Above the index of every entry that may have been lost.
+  // Only this member may form a new cluster. The sender accepts no other offer until this one is withdrawn.
+  std::optional<FoundingOffer> accepted_offer;
 };
 
 struct RelayReply {

@@ -377,6 +377,23 @@ def test_second_loss_is_accepted_beside_a_host_that_missed_the_first(
     assert cluster.run("ls", "/").stdout.split() == ["new", "old"]
 
 
+def test_only_one_member_forms_a_cluster_although_it_starts_slowly(
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = start_cluster("--servers", 2)
+    time.sleep(6)  # The metadata servers flush their directories every 5 s.
+    cluster.control("down")
+    for index in (1, 2):
+        shutil.rmtree(cluster.directory / f"etcd-{index}")
+    log_path = tmp_path / "founders"
+    delay = f'case "$*" in *--initial-cluster-state=new*) echo $$ >>{log_path}; sleep 12;; esac'
+    wrap_etcd(tmp_path, monkeypatch, f'{delay}\nexec $ETCD "$@"')
+    assert ACCEPT_COMMAND in cluster.control("up", check=False).stderr
+    cluster.run("metadata", "accept-loss")
+    assert len(log_path.read_text().split()) == 1
+    cluster.run("status", "--wait", 120)
+
+
 def test_power_loss_with_a_dead_host_needs_no_storage_server(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--servers", 2)
     cluster.run("mkdir", "/directory")
