@@ -36,6 +36,14 @@ old sets would stay full while bases choose sets evenly. A lost disk's 32 member
 Wrong guess: that moving members until each disk has its apportioned count is minimal. After the loss of one disk it also moved two members between disks with 33 and
 32 sets, which is 1 TB for nothing. A move must now lower the higher load.
 
+| Disks | Sets | Encoded table | CPU time to build it | To plan for one more server |
+| --- | --- | --- | --- | --- |
+| 1,536 | 4,916 | 0.3 MB | 0.03 s | 0.01 s |
+| 5,760 | 18,432 | 1.2 MB | 0.11 s | 0.04 s |
+| 90,000 | 288,000 | 19 MB | 2.8 s | 0.7 s |
+
+So both belong off the leader's request thread, and clients should fetch only the sets whose `modified_version` is new.
+
 The default below 7 failure domains is two copies, as today. With 5 or 6, 2+2 would survive two failures in the same space; its small reads and repairs were not measured.
 
 With 32 sets for each disk, any three disks of one set are fatal: on 1,536 disks, 0.1% of all triples. Three whole servers almost always share a set.

@@ -31,6 +31,19 @@ std::vector<DiskSet> IndexSets(const CodeSetTable& table, std::span<const PoolDi
   return sets;
 }
 
+// An administrator may have moved a disk into the failure domain of another member.
+std::vector<DiskSet> RemoveRepeatedDomains(std::vector<DiskSet> sets, const PoolShares& shares) {
+  for (DiskSet& set : sets) {
+    for (auto member = set.begin(); member != set.end(); ++member) {
+      const auto is_same_domain = [&](uint32_t disk) {
+        return disk != kAbsentDisk && shares.GetDomain(disk) == shares.GetDomain(*member);
+      };
+      if (*member != kAbsentDisk && std::any_of(set.begin(), member, is_same_domain)) *member = kAbsentDisk;
+    }
+  }
+  return sets;
+}
+
 std::vector<uint32_t> CountMembers(const std::vector<DiskSet>& sets, size_t disk_count) {
   std::vector<uint32_t> counts(disk_count);
   for (const DiskSet& set : sets) {
@@ -133,7 +146,7 @@ class ReplacementPlanner {
   ReplacementPlanner(const CodeSetTable& table, std::span<const PoolDisk> disks, const PoolShares& shares)
       : disks_(disks),
         shares_(shares),
-        sets_(IndexSets(table, disks)),
+        sets_(RemoveRepeatedDomains(IndexSets(table, disks), shares)),
         counts_(CountMembers(sets_, disks.size())),
         initial_counts_(counts_),
         targets_(shares.ApportionMembers(sets_.size(), std::vector<uint32_t>(disks.size()), counts_)) {

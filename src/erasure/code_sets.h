@@ -18,8 +18,8 @@ struct MemberReplacement {
   DiskId disk;
 };
 
-// Returns the replacements for all members that are not among `disks`, and then the fewest that it finds to
-// balance the rest. Applied in order, each keeps the members of its set in different failure domains.
+// Returns the replacements for all members that are not among `disks` or repeat a failure domain of their
+// set, and then the fewest that it finds to balance the rest. They must be applied in order.
 Result<std::vector<MemberReplacement>> PlanMemberReplacements(const CodeSetTable& table,
                                                               std::span<const PoolDisk> disks);
 

@@ -145,6 +145,15 @@ TEST(CodeSetsTest, LostDiskIsRebuiltOnManyDisks) {
   ExpectDifferentDomains(table, disks);
 }
 
+TEST(CodeSetsTest, MergedFailureDomainsAreSeparatedAgain) {
+  std::vector<PoolDisk> disks = MakeTestPool(16, 2);
+  CodeSetTable table = BuildTestTable({4, 2}, disks);
+  for (PoolDisk& disk : disks) disk.failure_domain = fmt::format("rack-{}", disk.id.value / 4);
+  AdaptTable(table, disks);
+  ExpectDifferentDomains(table, disks);
+  ExpectBalanced(table, disks, 0.03);
+}
+
 TEST(CodeSetsTest, RandomPoolsStayValidAndBalancedAsTheyChange) {
   for (uint64_t seed = 0; seed < 300; ++seed) {
     SCOPED_TRACE(seed);
