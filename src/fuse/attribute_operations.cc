@@ -23,7 +23,7 @@ void SendAttributes(const KernelRequest& request, const FileAttributes& attribut
   if (kernel && std::ranges::none_of(kernel->handles(), &MountHandle::is_readable))
     converted.st_blksize = kMaxStripeUnit;
   // The caller must get the real link count, so the kernel is made to discard the reply.
-  if (request.mount().files.MayDecrementLinkCount(request.GetThreadId(), attributes))
+  if (attributes.link_count != 0 && request.mount().inode_locks.MayDecrementLinkCount(attributes.inode))
     InvalidateAttributes(request.mount().agent.device(), attributes.inode);
   fuse_reply_attr(request.get(), &converted, ConvertToSeconds(timeout));
 }

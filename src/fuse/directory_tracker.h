@@ -18,7 +18,7 @@ namespace fairfs {
 
 // The kernel's parent of a directory that has moved below one that the mount's user may not search. It exists
 // only in the kernel, and refuses all callers but the agent.
-inline constexpr FileId kUnreachableDirectory{(uint64_t{1} << 62) + 1};
+inline constexpr FileId kUnreachableDirectory{kUnreachableDirectoryNode};
 
 FileAttributes BuildUnreachableDirectoryAttributes();
 

@@ -87,6 +87,7 @@ void KernelChannel::RunQueueWaiters() {
 
 void KernelChannel::ProcessRequest(size_t size) {
   const Buffer retained = buffer_;  // The handler may call RetainBytes.
+  inode_locks_.RecordRequest({retained.data(), size});
   const fuse_buf request{.size = size, .mem = retained.data()};
   fuse_session_process_buf(session_, &request);
 }
@@ -113,6 +114,9 @@ ssize_t KernelChannel::WriteReply(iovec* parts, int part_count) {
     if (part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out))
       ExtendInitReply(*static_cast<fuse_init_out*>(parts[1].iov_base));
   }
+  inode_locks_.RecordReply(
+      header.unique, header.error,
+      part_count < 2 ? "" : std::string_view(static_cast<const char*>(parts[1].iov_base), parts[1].iov_len));
   return writev(GetDevice(), parts, part_count);
 }
 

@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "common/buffer.h"
+#include "fuse/inode_lock_tracker.h"
 #include "fuse/kernel_agent.h"
 #include "fuse/large_requests.h"
 #include "fuse/request_gate.h"
@@ -18,7 +19,8 @@ class KernelChannel {
   // Returns true if it has taken over the request, whose reply it then sends with SendRawReply.
   using Interceptor = std::function<bool(std::string_view request)>;
 
-  KernelChannel(Executor& executor, const KernelAgent& agent) : executor_(executor), agent_(agent) {}
+  KernelChannel(Executor& executor, const KernelAgent& agent, InodeLockTracker& inode_locks)
+      : executor_(executor), agent_(agent), inode_locks_(inode_locks) {}
 
   // `session` must write its replies with WriteReply.
   void Attach(fuse_session* session, Interceptor interceptor);
@@ -56,6 +58,7 @@ class KernelChannel {
 
   Executor& executor_;
   const KernelAgent& agent_;
+  InodeLockTracker& inode_locks_;
   fuse_session* session_ = nullptr;
   Interceptor interceptor_;
   SelfTestFile self_test_file_;

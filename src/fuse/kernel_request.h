@@ -21,7 +21,11 @@ struct MountState {
   ClientCore& client;
   uint64_t write_behind_bytes = 0;  // For the files and processes that have no setting.
   KernelAgent agent{loop};
-  KernelChannel channel{loop, agent};
+  InodeLockTracker inode_locks{[this](NodeId node, Task done) {
+    agent.Send({.kind = AgentCommand::Kind::kWaitForInodeLock, .node = node},
+               [done = std::move(done)](int64_t) mutable { done(); });
+  }};
+  KernelChannel channel{loop, agent, inode_locks};
   MetadataCache metadata{loop, client};
   MountReadCache read_cache{loop, client.GetLeaseClient()};
   OpenFileTable files{loop, client, agent, channel, metadata, read_cache};

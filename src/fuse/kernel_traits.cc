@@ -51,7 +51,7 @@ bool TestInodeLockWait(int device, const FileDescriptor& file) {
     has_changed_mode = true;
   });
   while (pread(file.get(), &byte, 1, kHoldQueryOffset) != 1) {
-    if (has_changed_mode) return false;  // As on a read-only mount.
+    if (has_changed_mode) return true;  // As on a read-only mount, which sends no such reply.
     std::this_thread::sleep_for(kThreadPollInterval);
   }
   std::atomic<uint32_t> waiter_id = 0;
@@ -62,7 +62,9 @@ bool TestInodeLockWait(int device, const FileDescriptor& file) {
   });
   while (error_number < 0 && (waiter_id == 0 || !IsWaitingUninterruptibly(waiter_id)))
     std::this_thread::sleep_for(kThreadPollInterval);
-  const bool has_waited = pread(file.get(), &byte, 1, kHoldQueryOffset) == 1 && error_number < 0;
+  // The request gives the waiter time to return if its wait was for something else.
+  std::ignore = pread(file.get(), &byte, 1, kHoldQueryOffset);
+  const bool has_waited = error_number < 0;
   std::ignore = pread(file.get(), &byte, 1, kHoldEndOffset);
   waiter.join();
   return has_waited && error_number == ENOTDIR;
@@ -88,7 +90,7 @@ KernelTraits KernelTraits::ParseBits(int64_t bits) {
 
 // fuse_reverse_inval_entry locks the parent before it checks that it is a directory.
 int WaitForInodeLock(int device, uint64_t node) {
-  const std::array<char, 2> name = {'x', '\0'};
+  const std::array<char, 2> name = {'/', '\0'};  // No entry has it.
   const fuse_notify_inval_entry_out notification{node, name.size() - 1};
   const std::string message = BuildFuseMessage(
       fuse_out_header{sizeof(fuse_out_header) + sizeof(notification) + name.size(), FUSE_NOTIFY_INVAL_ENTRY},

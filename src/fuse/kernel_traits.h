@@ -13,7 +13,8 @@ namespace fairfs {
 
 // A node id is a file id, which has 48 bits, unless it is one of these or an alias.
 inline constexpr uint64_t kProbeDirectoryNode = uint64_t{1} << 62;
-inline constexpr uint64_t kSelfTestNode = kProbeDirectoryNode + 1;
+inline constexpr uint64_t kUnreachableDirectoryNode = kProbeDirectoryNode + 1;
+inline constexpr uint64_t kSelfTestNode = kProbeDirectoryNode + 2;
 inline constexpr std::string_view kSelfTestName = "self-test";  // In the probe directory.
 
 // The defaults apply until the test has ended, and to each part that cannot run.
@@ -26,14 +27,14 @@ struct KernelTraits {
   bool advances_direct_ring_offset = false;
   // A read or write of such a file writes its pages back, and a write drops them. Since Linux 6.6.
   bool syncs_pages_for_direct_io = false;
-  bool can_wait_for_inode_lock = false;  // See WaitForInodeLock.
+  bool can_wait_for_inode_lock = true;  // See WaitForInodeLock. No mount starts without it.
 
   int64_t ConvertToBits() const;
   static KernelTraits ParseBits(int64_t bits);
 };
 
-// Returns once each call that holds the kernel's lock of the regular file `node` has released it. Returns
-// the notification's errno: ENOTDIR, or ENOENT if the kernel does not have the inode.
+// Returns once each call that holds the kernel's lock of `node` has released it. Returns the notification's
+// errno: ENOTDIR, or ENOENT for a directory or if the kernel does not have the inode.
 int WaitForInodeLock(int device, uint64_t node);
 
 // The agent's part. `path` leads from `directory` to kSelfTestName.

@@ -242,10 +242,13 @@ Result<void> RunMount(MountOptions options, std::unique_ptr<SavedMount> saved, T
   std::string probe_directory = state.files.probe_directory();
   // A remount does not wait for the agent, whose lookup would keep a user's own mount busy.
   if (is_resumed) probe_directory = geteuid() == 0 ? saved->probe_directory : "";
+  Task finish_start = [&] {
+    if (!state.agent.traits().can_wait_for_inode_lock) return loop->Stop();
+    client.GetLeaseClient().WaitForRegistration(std::move(on_ready));
+  };
   if (Result<void> started = state.agent.Start(
           fuse_session_fd(session), device_number, options.directory, std::move(probe_directory),
-          is_resumed ? saved->kernel_traits : std::nullopt, has_open_files,
-          [&] { client.GetLeaseClient().WaitForRegistration(std::move(on_ready)); });
+          is_resumed ? saved->kernel_traits : std::nullopt, has_open_files, std::move(finish_start));
       !started) {
     UnmountSession(session, options.directory, device_number, is_resumed);
     return started;
@@ -285,6 +288,9 @@ Result<void> RunMount(MountOptions options, std::unique_ptr<SavedMount> saved, T
   // instead.
   FAIRFS_RETURN_IF_ERROR(RunUntilComplete<void>(
       *loop, [&](auto done) { client.CloseSession({kSessionCloseTimeout}, std::move(done)); }));
+  if (!state.agent.traits().can_wait_for_inode_lock)
+    return MakeError(ErrorCode::kUnsupported,
+                     "this kernel's FUSE_NOTIFY_INVAL_ENTRY does not wait for a file's lock");
   return flushed;
 }
 

@@ -173,6 +173,8 @@ void MountRestarter::Resume(const SavedMount& saved) {
   mount_.kernel_request_count = saved.kernel_request_count;
   for (const SavedDirectoryName& name : saved.directory_names)
     mount_.directories.RecordName({name.parent, name.name}, name.directory);
+  for (const SavedFile& file : saved.files)
+    mount_.inode_locks.RecordLockedReply(file.attributes.inode, /*thread_id=*/0);
   mount_.files.Restore(saved);
   mount_.agent.RetirePredecessor(FileDescriptor(saved.agent_socket));
   mount_.channel.Resume(saved.init_request, saved.held_requests);

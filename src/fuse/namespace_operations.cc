@@ -20,7 +20,8 @@ void ReplyNode(const KernelRequest& request, NodeId node, const FileAttributes& 
   fuse_entry_param entry =
       BuildEntry(node, kernel ? kernel->AdjustAttributes(request.GetThreadId(), attributes) : attributes);
   entry.entry_timeout = ConvertToSeconds(entry_timeout);
-  if (request.mount().files.MayDecrementLinkCount(request.GetThreadId(), attributes)) ++entry.attr.st_nlink;
+  if (attributes.link_count != 0 && request.mount().inode_locks.MayDecrementLinkCount(attributes.inode))
+    ++entry.attr.st_nlink;
   if (is_new_entry && attributes.type == FileType::kRegular)
     request.mount().files.RecordSizeReply(FileId{node}, request.GetThreadId());
   request.mount().files.RecordPermissions(attributes);
@@ -89,6 +90,10 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
     if (request_.walk().is_retry()) mount.metadata.Erase(name_.base);
     Callback<FileAttributes> finish = [this, self = shared_from_this()](Result<FileAttributes> attributes) {
       if (attributes) {
+        // The kernel would decrement a link count that already omits the removed name.
+        if (InodeLockTracker& locks = request_.mount().inode_locks;
+            locks.HasUnappliedLinkRemoval(attributes->inode))
+          return locks.WaitUntilApplied(attributes->inode, [self] { self->FindInode(); });
         attributes_ = *attributes;
         return PinInode();
       }
@@ -310,10 +315,12 @@ std::function<void()> BeginLinkRemoval(const KernelRequest& request, const PathR
   OpenFileTable& files = request.mount().files;
   const FileId file{request.walk().FindLookupNode(name)};
   const bool has_other_name = file != FileId{} && request.walk().HasFoundSeveralLinks();
-  return [&files, file, thread_id = request.GetThreadId(),
-          replies = has_other_name ? files.BeginLinkRemoval(file) : nullptr] {
+  return [&files, file,
+          record_reply = has_other_name
+                             ? request.mount().inode_locks.BeginLinkRemoval(file.value, request.GetThreadId())
+                             : nullptr] {
     if (MountFile* state = files.Find(file)) state->may_have_zero_link_count = true;
-    if (replies) replies->RecordReply(thread_id);
+    if (record_reply) record_reply();
   };
 }
 
