@@ -156,9 +156,15 @@ bool DirectoryTracker::IsMovePending(FileId directory) const {
 void DirectoryTracker::RelocateIfAliased(FileId directory) {
   const auto inode = inodes_.find(directory);
   if (inode == inodes_.end() || !std::exchange(inode->second.has_alias, false)) return;
-  inode->second.is_move_pending = true;
-  ++inode->second.move_count;
-  Relocate(directory, [] {});
+  RelocateMoved(directory, [] {});
+}
+
+void DirectoryTracker::RelocateMoved(FileId directory, Task done) {
+  if (const auto inode = inodes_.find(directory); inode != inodes_.end()) {
+    inode->second.is_move_pending = true;
+    ++inode->second.move_count;
+  }
+  Relocate(directory, std::move(done));
 }
 
 void DirectoryTracker::VerifyLocation(const FileAttributes& attributes, Task done) {
@@ -168,12 +174,12 @@ void DirectoryTracker::VerifyLocation(const FileAttributes& attributes, Task don
   if (inode != inodes_.end() && inode->second.is_move_pending) return Relocate(directory, std::move(done));
   if (inode != inodes_.end() && inode->second.verified_change_time == attributes.change_time) return done();
   const auto entry = names_.find(directory);
-  if (entry == names_.end()) return Relocate(directory, std::move(done));
+  if (entry == names_.end()) return RelocateMoved(directory, std::move(done));
   const Name name = entry->second;
   metadata_.LookUp(GetDaemonCaller(), name.first, name.second,
                    [this, directory, done = std::move(done)](const Result<FileAttributes>& found) mutable {
                      if (!found || found->inode != directory.value)
-                       return Relocate(directory, std::move(done));
+                       return RelocateMoved(directory, std::move(done));
                      if (const auto current = inodes_.find(directory); current != inodes_.end())
                        current->second.verified_change_time = found->change_time;
                      done();
@@ -228,10 +234,11 @@ void DirectoryTracker::Relocate(FileId directory, Task done) {
   const auto start_inode = inodes_.find(directory);
   const uint64_t move_count = start_inode == inodes_.end() ? 0 : start_inode->second.move_count;
   AttemptRelocation(directory, executor_.GetTime() + kRelocationTimeout, /*attempt_number=*/1,
-                    [this, directory, move_count, finish = AddTimeout(kRelocationTimeout, std::move(done))] {
+                    [this, directory, move_count,
+                     finish = AddTimeout(kRelocationTimeout, std::move(done))](AttemptResult result) {
                       // After a later move, this attempt may have looked up an earlier path.
                       if (const auto inode = inodes_.find(directory); inode != inodes_.end() &&
-                                                                      !is_lookup_blocked_ &&
+                                                                      result != AttemptResult::kBlocked &&
                                                                       inode->second.move_count == move_count)
                         inode->second.is_move_pending = false;
                       finish();
@@ -239,22 +246,21 @@ void DirectoryTracker::Relocate(FileId directory, Task done) {
 }
 
 void DirectoryTracker::AttemptRelocation(FileId directory, TimePoint deadline, int attempt_number,
-                                         Task done) {
-  ++path_search_count_;
+                                         AttemptCallback done) {
   FindParent(
       directory, "",
       [this, directory, deadline, attempt_number, done = std::move(done)](AttemptResult result) mutable {
         if (result == AttemptResult::kDenied)
           return DetachFromFormerParent(directory, deadline, std::move(done));
-        if (result != AttemptResult::kPathOutdated || attempt_number >= kMaxRelocationAttemptCount ||
-            executor_.GetTime() >= deadline)
-          return done();
+        if (result != AttemptResult::kPathOutdated) return done(result);
+        if (attempt_number >= kMaxRelocationAttemptCount || executor_.GetTime() >= deadline)
+          return done(AttemptResult::kBlocked);
         AttemptRelocation(directory, deadline, attempt_number + 1, std::move(done));
       });
 }
 
 // Unlike a ListRequest, this request needs no read permission if the user owns the directory.
-void DirectoryTracker::DetachFromFormerParent(FileId directory, TimePoint deadline, Task done) {
+void DirectoryTracker::DetachFromFormerParent(FileId directory, TimePoint deadline, AttemptCallback done) {
   client_.CallMetadata(
       LeasedListRequest{.context = BuildDaemonContext(), .directory = directory, .max_entry_count = 1},
       {kRelocationTimeout},
@@ -262,21 +268,11 @@ void DirectoryTracker::DetachFromFormerParent(FileId directory, TimePoint deadli
         const auto inode = inodes_.find(directory);
         if (!reply || inode == inodes_.end() || inode->second.last_parent == FileId{} ||
             inode->second.last_parent == reply->page.parent)
-          return done();
+          return done(AttemptResult::kFinished);
         LookUpPath(
             fmt::format("{0}{1}/{0}{2}", placeholder_prefix_, kUnreachableDirectory.value, directory.value),
-            deadline, [done = std::move(done)](AttemptResult) mutable { done(); });
+            deadline, std::move(done));
       });
-}
-
-void DirectoryTracker::RelocateInLookup(FileId directory, Task done) {
-  ++waiting_lookup_count_;
-  const TimePoint deadline = executor_.GetTime() + kRelocationTimeout;
-  Relocate(directory, [this, deadline, done = std::move(done)]() mutable {
-    --waiting_lookup_count_;
-    if (executor_.GetTime() >= deadline) ++blocked_lookup_count_;
-    done();
-  });
 }
 
 void DirectoryTracker::RelocateUnderLock(FileId directory, Task done) {
@@ -287,18 +283,11 @@ void DirectoryTracker::RelocateAfterRenames(FileId directory, const CallOptions&
   RepeatRelocation(directory, options, executor_.GetTime() + kRenameTimeout, std::move(done));
 }
 
-// An attempt that has ended before its timeout has moved the entry, or cannot.
 void DirectoryTracker::RepeatRelocation(FileId directory, const CallOptions& options, TimePoint deadline,
                                         Task done) {
-  Relocate(directory, [this, directory, options, deadline, start_time = executor_.GetTime(),
-                       blocked_count = blocked_lookup_count_, done = std::move(done)]() mutable {
-    const TimePoint now = executor_.GetTime();
-    const bool may_be_blocked = blocked_count != blocked_lookup_count_ || waiting_lookup_count_ != 0 ||
-                                (path_search_count_ != 0 && IsMovePending(directory));
-    if (now - start_time < kRelocationTimeout || !may_be_blocked || now >= deadline ||
-        options.cancellation->IsCancelled()) {
+  Relocate(directory, [this, directory, options, deadline, done = std::move(done)]() mutable {
+    if (!IsMovePending(directory) || executor_.GetTime() >= deadline || options.cancellation->IsCancelled())
       return done();
-    }
     RepeatRelocation(directory, options, deadline, std::move(done));
   });
 }
@@ -307,14 +296,10 @@ void DirectoryTracker::RepeatRelocation(FileId directory, const CallOptions& opt
 void DirectoryTracker::LookUpPath(const std::string& path, TimePoint deadline, AttemptCallback done) {
   agent_.Send({.kind = AgentCommand::Kind::kStat, .path = path},
               [this, path, deadline, done = std::move(done)](int64_t result) mutable {
-                if (result == -ESTALE) ++blocked_lookup_count_;
-                if (result != -ESTALE || executor_.GetTime() >= deadline) {
-                  is_lookup_blocked_ = result == -ESTALE;
-                  if (result == -EACCES) return done(AttemptResult::kDenied);
-                  done(result == -ENOENT ? AttemptResult::kPathOutdated : AttemptResult::kFinished);
-                  is_lookup_blocked_ = false;
-                  return;
-                }
+                if (result == -EACCES) return done(AttemptResult::kDenied);
+                if (result == -ENOENT) return done(AttemptResult::kPathOutdated);
+                if (result != -ESTALE) return done(AttemptResult::kFinished);
+                if (executor_.GetTime() >= deadline) return done(AttemptResult::kBlocked);
                 executor_.ScheduleAfter(kLookupRetryInterval,
                                         [this, path, deadline, done = std::move(done)]() mutable {
                                           LookUpPath(path, deadline, std::move(done));
@@ -322,32 +307,20 @@ void DirectoryTracker::LookUpPath(const std::string& path, TimePoint deadline, A
               });
 }
 
-void DirectoryTracker::EndPathSearch(AttemptResult result, AttemptCallback done) {
-  --path_search_count_;
-  done(result);
-}
-
-void DirectoryTracker::FailPathSearch(const Error& error, AttemptCallback done) {
-  is_lookup_blocked_ = ClassifyError(error.code) != ErrorClass::kPermanent;
-  if (is_lookup_blocked_) ++blocked_lookup_count_;
-  EndPathSearch(
-      error.code == ErrorCode::kPermissionDenied ? AttemptResult::kDenied : AttemptResult::kFinished,
-      std::move(done));
-  is_lookup_blocked_ = false;
+DirectoryTracker::AttemptResult DirectoryTracker::ConvertSearchError(const Error& error) {
+  if (ClassifyError(error.code) != ErrorClass::kPermanent) return AttemptResult::kBlocked;
+  return error.code == ErrorCode::kPermissionDenied ? AttemptResult::kDenied : AttemptResult::kFinished;
 }
 
 void DirectoryTracker::FindParent(FileId directory, std::string path, AttemptCallback done) {
-  if (path.size() > kMaxPathLength) return EndPathSearch(AttemptResult::kFinished, std::move(done));
-  if (directory == kRootDirectory) {
-    --path_search_count_;
+  if (path.size() > kMaxPathLength) return done(AttemptResult::kFinished);
+  if (directory == kRootDirectory)
     return LookUpPath(path, executor_.GetTime() + kRelocationTimeout, std::move(done));
-  }
   client_.CallMetadata(
       BuildListRequest(directory, 0, 1), {kRelocationTimeout},
       [this, directory, path = std::move(path), done = std::move(done)](Result<ListReply> page) mutable {
         if (page) return FindKnownName(directory, page->parent, std::move(path), std::move(done));
-        if (page.error().code != ErrorCode::kPermissionDenied)
-          return FailPathSearch(page.error(), std::move(done));
+        if (page.error().code != ErrorCode::kPermissionDenied) return done(ConvertSearchError(page.error()));
         // Unlike a listing, this needs only search permission.
         client_.CallMetadata(StatRequest{BuildDaemonContext(), {directory, ".."}}, {kRelocationTimeout},
                              [this, directory, path = std::move(path),
@@ -355,7 +328,7 @@ void DirectoryTracker::FindParent(FileId directory, std::string path, AttemptCal
                                if (parent)
                                  return FindKnownName(directory, FileId{parent->inode}, std::move(path),
                                                       std::move(done));
-                               FailPathSearch(parent.error(), std::move(done));
+                               done(ConvertSearchError(parent.error()));
                              });
       });
 }
@@ -386,12 +359,12 @@ void DirectoryTracker::FindName(FileId directory, FileId parent, uint64_t cookie
                             PrependName(fmt::format("{}{}", placeholder_prefix_, directory.value), path),
                             std::move(done));
         }
-        if (!page) return FailPathSearch(page.error(), std::move(done));
+        if (!page) return done(ConvertSearchError(page.error()));
         for (const DirectoryEntry& entry : page->entries) {
           if (entry.attributes.inode == directory.value)
             return FindParent(parent, PrependName(entry.name, path), std::move(done));
         }
-        if (page->is_last_page) return EndPathSearch(AttemptResult::kPathOutdated, std::move(done));
+        if (page->is_last_page) return done(AttemptResult::kPathOutdated);
         FindName(directory, parent, page->entries.back().cookie, std::move(path), std::move(done));
       });
 }

@@ -74,12 +74,9 @@ class DirectoryTracker {
   std::optional<std::vector<FileId>> ListVerifiedAncestors(const FileAttributes& attributes);
   // Looks up the present path of `directory` through the mount. Runs `done` then, or after a timeout.
   void Relocate(FileId directory, Task done);
-  // The same for a lookup, which may hold its directory's shared lock. A rename that waits for that lock
-  // blocks all of the agent's lookups in its other directory until `done` has run.
-  void RelocateInLookup(FileId directory, Task done);
   // The same for a caller that may hold a lock which the lookup needs, so the timeout is short.
   void RelocateUnderLock(FileId directory, Task done);
-  // The same for a caller that holds no lock. It also waits for a running rename, unless it is cancelled.
+  // The same for a caller that holds no lock. It waits until no move is pending, unless it is cancelled.
   void RelocateAfterRenames(FileId directory, const CallOptions& options, Task done);
 
  private:
@@ -91,7 +88,7 @@ class DirectoryTracker {
     // The change time at which the kernel's entry was last correct. A rename updates that time.
     std::optional<FileTime> verified_change_time;
     FileId last_parent;  // Also after the name is erased: an entry that is in use stays in its parent.
-    bool is_move_pending = false;  // From DetectPendingMove until Relocate succeeds.
+    bool is_move_pending = false;  // From its detection until Relocate succeeds.
     bool has_alias = false;        // From RecordAlias until RelocateIfAliased.
     uint64_t move_count = 0;       // Of the moves that other callers than the agent have found.
   };
@@ -99,6 +96,7 @@ class DirectoryTracker {
   enum class AttemptResult {
     kFinished,
     kPathOutdated,  // A name on the directory's path has disappeared during the attempt.
+    kBlocked,       // By a rename, an unavailable leader or further moves. The move stays pending.
     kDenied,        // The mount's user may not search an ancestor.
   };
   using AttemptCallback = absl::AnyInvocable<void(AttemptResult)>;
@@ -107,16 +105,15 @@ class DirectoryTracker {
   bool IsLocationVerified(FileId directory, FileTime change_time) const;
   // Returns a task that runs `done`, unless a timeout has done so.
   std::function<void()> AddTimeout(Duration timeout, Task done);
+  void RelocateMoved(FileId directory, Task done);
   void RepeatRelocation(FileId directory, const CallOptions& options, TimePoint deadline, Task done);
-  void AttemptRelocation(FileId directory, TimePoint deadline, int attempt_number, Task done);
+  void AttemptRelocation(FileId directory, TimePoint deadline, int attempt_number, AttemptCallback done);
   // Moves the entry to kUnreachableDirectory, unless it is in the directory's present parent.
-  void DetachFromFormerParent(FileId directory, TimePoint deadline, Task done);
+  void DetachFromFormerParent(FileId directory, TimePoint deadline, AttemptCallback done);
   void LookUpPath(const std::string& path, TimePoint deadline, AttemptCallback done);
   // `path` leads from `directory` to the one that has moved.
   void FindParent(FileId directory, std::string path, AttemptCallback done);
-  // Ends an attempt that has found no path. After a timeout, the move stays pending.
-  void FailPathSearch(const Error& error, AttemptCallback done);
-  void EndPathSearch(AttemptResult result, AttemptCallback done);
+  static AttemptResult ConvertSearchError(const Error& error);
   void FindKnownName(FileId directory, FileId parent, std::string path, AttemptCallback done);
   void FindName(FileId directory, FileId parent, uint64_t cookie, std::string path, AttemptCallback done);
 
@@ -129,12 +126,6 @@ class DirectoryTracker {
   std::map<Name, FileId> directories_;
   std::map<FileId, Name> names_;
   uint64_t alias_count_ = 0;
-  bool is_lookup_blocked_ = false;  // Set while an attempt completes after ESTALE or a timeout.
-  // Of the agent's lookups that have failed because a rename was running, and the timeouts of
-  // RelocateInLookup.
-  uint64_t blocked_lookup_count_ = 0;
-  size_t path_search_count_ = 0;     // Of the attempts that wait for the leader.
-  size_t waiting_lookup_count_ = 0;  // In RelocateInLookup.
 };
 
 }  // namespace fairfs

@@ -273,7 +273,7 @@ void LookUp(fuse_req_t raw_request, fuse_ino_t parent, const char* name) {
   }
   if (IsInEntryCreatingCall(request.GetThreadId()))
     return directories.RelocateUnderLock(moved_directory, std::move(resume));
-  directories.RelocateInLookup(moved_directory, std::move(resume));
+  directories.Relocate(moved_directory, std::move(resume));
 }
 
 void ReadLink(fuse_req_t raw_request, fuse_ino_t node) {

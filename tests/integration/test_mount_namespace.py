@@ -485,9 +485,6 @@ def test_racing_moves_of_directory_give_no_estale(mounts: list[Path]) -> None:
 
 
 @pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/proc/self/stack"), reason="reads kernel stacks")
-@pytest.mark.xfail(
-    raises=KnownBugError, strict=False, reason="WRONG15: the agent's lookup waits over 1 s for the new parent"
-)
 def test_parent_follows_move_into_locked_directory(
     cluster: Cluster, mounts: list[Path], tmp_path: Path
 ) -> None:
@@ -504,8 +501,6 @@ def test_parent_follows_move_into_locked_directory(
                 caller.wait(timeout=10)
         assert creator.wait(timeout=120) == 0
         error_output = caller.communicate(timeout=120)[1]
-        if "FileNotFoundError" in error_output:
-            raise KnownBugError(error_output)
         assert caller.returncode == 0, error_output
 
 
