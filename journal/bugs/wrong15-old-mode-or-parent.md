@@ -50,3 +50,9 @@ A model tester found that `..` of `job` took 1 s and was old after another node'
 (`test_parent_follows_move_into_replacement_of_nested_sibling`).
 
 A path through two moved directories can still give `ESTALE` beside another rename: a model tester's `mkdir` failed in 2 of 8 calls.
+
+**An old `..` after a timeout of 1 s** (`test_parent_follows_move_into_locked_directory`). Only a lookup had marked a move as pending, so a `getattr` that found one gave up with the first attempt.
+It now marks the move too, and a search that ends at its limit of attempts leaves it pending. The `getattr` then waits for up to 20 s, and gives `ESTALE` after that. A caller that is renaming, or whose
+system call is unreadable, still gets the reply after 1 s, because it may hold the mutex that the relocation needs.
+
+**Evidence.** [A minimal FUSE file system](../../experiments/kernel-limits/minimal_file_system.cc) shows on Linux 7.3 that `..` is the old parent whatever the timeouts, and that a moved directory gives `ESTALE` beside an unrelated rename.

@@ -10,3 +10,5 @@ The system call is `if (fd_file(f)->f_op->flock) ... else error = locks_lock_fil
 the kernel's patches. A FUSE directory always gets `fuse_dir_operations`.
 
 **No fix is possible** without a change to the kernel. `test_directory_lock_excludes_another_mount` is expected to fail.
+
+**Evidence.** [A minimal FUSE file system](../../experiments/kernel-limits/minimal_file_system.cc) shows on Linux 7.3 that neither `flock` of a directory nor `getcwd` sends a request.

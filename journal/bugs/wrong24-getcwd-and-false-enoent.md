@@ -11,3 +11,5 @@ The test is `test_path_exists_while_another_client_replaces_it` in `tests/integr
 answer nor refuse, and the entries' timeouts are not read. No FUSE notification moves an entry: `FUSE_NOTIFY_INVAL_ENTRY` only unhashes it, which turns the old path into a false `ENOENT`.
 Only a lookup moves it, and the leader delays lookups of a renamed inode until the notice has been acknowledged. A lookup after the notice would shorten the period without ending it,
 and was not tried. `test_getcwd_follows_rename_without_other_call` is expected to fail.
+
+**Evidence.** [A minimal FUSE file system](../../experiments/kernel-limits/minimal_file_system.cc) shows on Linux 7.3 that neither `flock` of a directory nor `getcwd` sends a request.

@@ -11,3 +11,5 @@
 - **Still open** if a write fails between the check and its truncation (that script with `--failing`, expected to fail), or if those are over 10 s apart. `fuse_do_truncate` (fs/fuse/file.c)
   sends the same fields as `ftruncate`. Executing the request could remove another node's append, and a success without effect could omit a truncation.
 - **The lead.** `IORING_OP_FTRUNCATE` did not fail within the namespace: `test_ring_truncation_succeeds_at_present_and_earlier_sizes` also passed before.
+
+**Evidence.** [A minimal FUSE file system](../../experiments/kernel-limits/minimal_file_system.cc) shows on Linux 7.3 that the two truncations have the same fields, size and handle.

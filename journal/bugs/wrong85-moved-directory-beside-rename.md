@@ -11,3 +11,5 @@
   if the last component follows the name of the lookup's directory. The test's `done/done` cases failed before.
 - **Still open** for an untraceable caller (that script with `--untraceable`, expected to fail). It also is if the walk passes another directory of the created name that has moved too,
   or passes one and then reaches the last component through a symlink, `.`, `..` or the mount point.
+
+**Evidence.** [A minimal FUSE file system](../../experiments/kernel-limits/minimal_file_system.cc) shows on Linux 7.3 that `mkdir` gives the same `ESTALE`.

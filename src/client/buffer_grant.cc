@@ -18,7 +18,7 @@ bool BufferGrant::IsConfirmedWithin(Duration age) const {
 bool BufferGrant::IsConfirmed() const { return IsConfirmedWithin(kConfirmationLifetime); }
 
 bool BufferGrant::AdmitWrite() {
-  if (is_revoked_) return false;
+  if (is_revoked_ || !handle_->user_locks().AreCurrent()) return false;
   if (!IsConfirmedWithin(kRenewalAge)) RequestConfirmation();
   return IsConfirmedWithin(kMaxAdmissionAge);
 }

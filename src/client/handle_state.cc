@@ -19,6 +19,7 @@ bool IsLockLost(const FileLock& lock) { return lock.mode == LockMode::kUnlocked;
 HandleState::HandleState(ClientContext& context, const OpenRequest& request, const OpenReply& reply,
                          TimePoint send_time, const WriteReport& report)
     : context_(context),
+      user_locks_(context.metadata.GetUserLocks(request.context.credentials.uid)),
       open_request_{.context = request.context,
                     .path = {.base = FileId{reply.file.attributes.inode}},
                     .is_readable = request.is_readable,
@@ -81,8 +82,11 @@ void HandleState::ChangeJob(std::string job) {
 }
 
 void HandleState::Maintain() {
-  if ((may_be_lost_ || context_.executor.GetTime() >= renewal_time_) && renewal_waiters_.empty())
-    RenewCapability({}, [](Result<void>) {});
+  if (may_be_lost_ || context_.executor.GetTime() >= renewal_time_) RequestConfirmation();
+}
+
+void HandleState::RequestConfirmation() {
+  if (renewal_waiters_.empty()) RenewCapability({}, [](Result<void>) {});
 }
 
 void HandleState::RecordConfirmation(TimePoint send_time, uint64_t generation) {
@@ -130,6 +134,7 @@ void HandleState::AddLock(const FileLock& lock) {
     return true;
   });
   locks_.push_back(merged);
+  user_locks_.UpdateHolder(*this);
 }
 
 void HandleState::RemoveLock(const FileLock& range) {
@@ -142,6 +147,7 @@ void HandleState::RemoveLock(const FileLock& range) {
     if (range.end < held.end) locks_.emplace_back(held).begin = range.end;
   }
   has_lost_lock_ = std::ranges::any_of(locks_, IsLockLost);
+  user_locks_.UpdateHolder(*this);
 }
 
 bool HandleState::HasLostLockOfOwner(const FileLock& lock) const {
@@ -172,6 +178,7 @@ void HandleState::VerifyLocks(uint64_t loss_count, const Deadline& deadline, Cal
 void HandleState::RestoreState(const SavedHandle& saved) {
   locks_ = saved.locks;
   has_lost_lock_ = saved.has_lost_lock;
+  user_locks_.UpdateHolder(*this);
   leader_clock_.SetOffset(saved.leader_clock_offset);
 }
 
@@ -179,17 +186,13 @@ void HandleState::Reopen(HandleId lost_id, const Deadline& deadline, Callback<vo
   if (id_ != lost_id) return done({});
   if (std::exchange(lost_id_, lost_id) != lost_id) {
     ++loss_count_;
-    // A session loses its handles and its locks together.
-    if (!std::ranges::all_of(locks_, IsLockLost)) {
-      for (FileLock& lock : locks_) lock.mode = LockMode::kUnlocked;
-      has_lost_lock_ = true;
-      ++lock_loss_count_;
-    }
     may_be_lost_ = true;
   }
   reopen_waiters_.push_back(context_.deadlines.Guard(deadline, false, "reopening the file", std::move(done)));
   if (reopen_waiters_.size() > 1) return;
   open_request_.reopen_capability = capability_;
+  open_request_.expired_lock_handle = is_closed_ || std::ranges::all_of(locks_, IsLockLost) ? 0 : lost_id;
+  open_request_.expired_lock_generation = confirmed_generation_;
   context_.metadata.Call(
       open_request_, {},
       [self = shared_from_this(), send_time = context_.executor.GetTime()](Result<OpenReply> reply) {
@@ -197,7 +200,17 @@ void HandleState::Reopen(HandleId lost_id, const Deadline& deadline, Callback<vo
       });
 }
 
+// A session loses its handles and its locks together.
+void HandleState::RecordLockLoss() {
+  if (std::ranges::all_of(locks_, IsLockLost)) return;
+  for (FileLock& lock : locks_) lock.mode = LockMode::kUnlocked;
+  has_lost_lock_ = true;
+  ++lock_loss_count_;
+  if (!is_closed_) user_locks_.RecordLoss();
+}
+
 void HandleState::HandleReopenReply(TimePoint send_time, Result<OpenReply> reply) {
+  if (!reply || !reply->has_restored_locks) RecordLockLoss();
   if (reply) {
     id_ = reply->handle;
     const std::vector<GenerationRange>& lost_generations = reply->file.lost_generations;
@@ -263,6 +276,7 @@ void HandleState::SendReport(bool has_writes_in_flight, const Deadline& deadline
 
 void HandleState::Close(Callback<void> done) {
   is_closed_ = true;
+  user_locks_.UpdateHolder(*this);
   if (reported_write_count_ == write_count_) report_.modification_time.reset();
   SendClose(std::move(done));
 }

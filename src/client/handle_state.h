@@ -22,6 +22,7 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   bool is_writable() const { return open_request_.is_writable; }
   bool is_closed() const { return is_closed_; }
   const Capability& capability() const { return capability_; }
+  UserLocks& user_locks() const { return user_locks_; }  // Those of its opener.
   RequestSource& source() { return source_; }
   // Returns the fields that this object knows.
   SavedHandle Save() const;
@@ -54,6 +55,8 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   // Renews the capability in the background once half of its lifetime has passed, or to find out whether
   // the handle has survived an expiry of the session.
   void Maintain();
+  // Asks the leader in the background whether it still has the handle.
+  void RequestConfirmation();
   // See FileHandle::ChangeJob.
   void ChangeJob(std::string job);
 
@@ -69,7 +72,7 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   Duration GetRemainingSessionTime() const;
   // No write is sent while the leader may have given up on it.
   bool MayWrite(bool ignores_lost_locks) const {
-    return (ignores_lost_locks || !has_lost_lock_) && IsConfirmed();
+    return (ignores_lost_locks || user_locks_.AreCurrent()) && IsConfirmed();
   }
   // Whether the handle has been open in the file's `generation` or a later one. The leader takes the size for
   // exact unless it knows, or has lost in this generation, every handle that writes.
@@ -129,12 +132,14 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
  private:
   void SetCapability(const Capability& capability);
   void RecordConfirmation(TimePoint send_time, uint64_t generation);
+  void RecordLockLoss();
   void SendClose(Callback<void> done);
   // Replaces `lost_id`, unless that has happened already.
   void Reopen(HandleId lost_id, const Deadline& deadline, Callback<void> done);
   void HandleReopenReply(TimePoint send_time, Result<OpenReply> reply);
 
   ClientContext& context_;
+  UserLocks& user_locks_;
   OpenRequest open_request_;  // Opens the same file by id.
   HandleId id_;
   bool is_closed_ = false;

@@ -626,7 +626,12 @@ class PossibleAppendCall : public std::enable_shared_from_this<PossibleAppendCal
 
 void SetFileLock(HandleAccess access, const FileLock& lock, bool wait, Deadline deadline,
                  Callback<void> done) {
-  if (!wait && lock.mode != LockMode::kUnlocked) {
+  if (lock.mode == LockMode::kUnlocked) {
+    // The leader has no lost range, so the caller's later changes need not wait for its reply.
+    for (const std::shared_ptr<HandleState>& holder : access.file->lock_holders) {
+      if (holder->HasLostLockOfOwner(lock)) holder->RemoveLock(lock);
+    }
+  } else if (!wait) {
     // A second conflict is with a lock that was granted during this call.
     done = [access, lock, deadline, done = std::move(done)](Result<void> result) mutable {
       if (result || result.error().code != ErrorCode::kWouldBlock) return done(std::move(result));
@@ -702,6 +707,7 @@ void RecoverFileLocks(const HandleAccess& access, LockKind kind, uint64_t owner)
 
 void StartAppend(HandleAccess access, std::span<const char> data, std::shared_ptr<ByteRange> prefix,
                  Deadline deadline, Callback<uint64_t> done, Task on_idle) {
+  done = VerifyUserLocksAfter(*access.handle, deadline, std::move(done));
   std::make_shared<Append>(std::move(access), data, std::move(prefix), std::move(deadline), std::move(done),
                            std::move(on_idle))
       ->Enqueue();
@@ -709,6 +715,7 @@ void StartAppend(HandleAccess access, std::span<const char> data, std::shared_pt
 
 void StartPossibleAppend(HandleAccess access, const PossibleAppend& write, Deadline deadline,
                          Callback<void> done, Task on_idle) {
+  done = VerifyUserLocksAfter(*access.handle, deadline, std::move(done));
   std::make_shared<PossibleAppendCall>(std::move(access), write, std::move(deadline), std::move(done),
                                        std::move(on_idle))
       ->Start();

@@ -344,6 +344,7 @@ TEST_F(LockingTest, PartlyWrittenAppendIsCompletedAfterItsHandleLosesALock) {
   StartStalledAppend(*appender, record, /*write_count=*/1);
   isolated_hosts = {"first"};
   EXPECT_EQ(Append(*other, "next").value_or(0), kMiB + 90);
+  ASSERT_OK(SetLock(*Open(second), kExclusiveLock, /*wait=*/false));
   EXPECT_ERROR(FinishStalledAppend(), ErrorCode::kIoError);
   EXPECT_TRUE(Read(*other, kMiB - 10, 200) == record + "next");
 }

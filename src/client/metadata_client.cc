@@ -34,8 +34,15 @@ void MetadataClient::StartCall(std::unique_ptr<PendingCall> call) {
 void MetadataClient::SendAttempt(uint64_t call_id) {
   const auto entry = calls_.find(call_id);
   if (entry == calls_.end() || entry->second->deadline.HasPassed(executor_.GetTime())) return;
-  entry->second->is_in_flight = true;
-  entry->second->Send(*this, call_id, kAttemptTimeout);
+  PendingCall& call = *entry->second;
+  Result<HandleId> lock_handle =
+      call.user_locks == nullptr ? 0 : call.user_locks->PrepareAttempt(call.lock_loss_count);
+  if (!lock_handle)
+    return executor_.Post(
+        [this, call_id, error = std::move(lock_handle.error())] { HandleFailure(call_id, error); });
+  call.lock_handle = *lock_handle;
+  call.is_in_flight = true;
+  call.Send(*this, call_id, kAttemptTimeout);
 }
 
 void MetadataClient::HandleFailure(uint64_t call_id, Error error) {

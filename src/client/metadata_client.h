@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -10,11 +11,22 @@
 #include "client/node_id.h"
 #include "client/saved_session.h"
 #include "client/sequence_window.h"
+#include "client/user_locks.h"
 #include "protocol/leader_client.h"
 #include "protocol/metadata_context.h"
 #include "protocol/metadata_messages.h"
 
 namespace fairfs {
+
+// Whether `request` changes a file or a name, and so may rely on its user's locks.
+template <typename Request>
+bool ChangesFiles(const Request& request) {
+  if constexpr (std::is_same_v<Request, OpenRequest>) return request.create || request.truncate;
+  return std::is_same_v<Request, MakeNodeRequest> || std::is_same_v<Request, RemoveRequest> ||
+         std::is_same_v<Request, RenameRequest> || std::is_same_v<Request, LinkRequest> ||
+         std::is_same_v<Request, TruncateRequest> || std::is_same_v<Request, SetAttributesRequest> ||
+         std::is_same_v<Request, SetExtendedAttributeRequest>;
+}
 
 class MetadataClient {
  public:
@@ -32,6 +44,8 @@ class MetadataClient {
   // When a leader last answered a request.
   TimePoint reply_time() const { return reply_time_; }
   Deadline MakeDeadline(const CallOptions& options) const;
+  // The result lasts as long as this object.
+  UserLocks& GetUserLocks(uint32_t uid) { return user_locks_[uid]; }
 
   // Sets `request.context.id`. A mutation takes effect at most once, however often it is sent.
   template <typename Request>
@@ -39,6 +53,10 @@ class MetadataClient {
     auto call = std::make_unique<TypedCall<Request>>();
     call->deadline = std::move(deadline);
     call->sequence = Request::kIsMutation ? sequences_.Allocate() : 0;
+    if (ChangesFiles(request)) {
+      call->user_locks = &GetUserLocks(request.context.credentials.uid);
+      call->lock_loss_count = call->user_locks->loss_count();
+    }
     call->request = std::move(request);
     call->request.context.id = {client_id_, call->sequence};
     call->request.context.node_id = GetNodeId();
@@ -63,7 +81,10 @@ class MetadataClient {
     virtual void Fail(Error error) = 0;
 
     Deadline deadline;
-    uint64_t sequence = 0;  // Zero unless the request is a mutation.
+    uint64_t sequence = 0;            // Zero unless the request is a mutation.
+    UserLocks* user_locks = nullptr;  // Null unless the request relies on them.
+    uint64_t lock_loss_count = 0;
+    HandleId lock_handle = 0;  // For the next attempt.
     TimePoint start_time;
     uint32_t failure_count = 0;
     bool is_in_flight = false;
@@ -76,6 +97,7 @@ class MetadataClient {
     void Send(MetadataClient& client, uint64_t call_id, Duration timeout) override {
       // Current in each attempt, or a request outside kMaxMetadataRequestWindow might never be admitted.
       request.context.id.completed_below = client.sequences_.completed_below();
+      request.context.lock_handle = lock_handle;
       client.leader_.Send(request, timeout, [&client, call_id](Result<typename Request::Reply> reply) {
         if (!reply) return client.HandleFailure(call_id, std::move(reply.error()));
         client.reply_time_ = client.executor_.GetTime();
@@ -113,6 +135,7 @@ class MetadataClient {
   const ClientId client_id_;
   Credentials last_credentials_;
   TimePoint reply_time_ = TimePoint::min();
+  std::map<uint32_t, UserLocks> user_locks_;  // By uid.
   SequenceWindow sequences_;
   uint64_t last_call_id_ = 0;
   absl::btree_map<uint64_t, std::unique_ptr<PendingCall>> calls_;

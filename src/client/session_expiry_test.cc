@@ -22,6 +22,16 @@ class SessionExpiryTest : public ClientTest {
     };
   }
 
+  // The same, after which the second client takes and releases a lock, so the first one's are lost for good.
+  void LoseFirstLocks() {
+    ExpireFirstSession();
+    isolated_hosts = {"first"};
+    const auto next_holder = Open(second);
+    ASSERT_OK(SetLock(*next_holder, kExclusiveLock));
+    ASSERT_OK(SetLock(*next_holder, {}));
+    isolated_hosts = {};
+  }
+
   std::shared_ptr<FileHandle> OpenAs(TestClient& client, uint32_t uid, OpenRequest request) {
     request.context.credentials = {.uid = uid, .gid = uid};
     request.path.path = "file";
@@ -129,7 +139,7 @@ TEST_F(SessionExpiryTest, AdoptedLockFencesAWriteInFlight) {
   isolated_hosts = {"first"};
   std::optional<Result<void>> written;
   file->Write(0, std::string_view("old"), {}, [&](Result<void> result) { written = std::move(result); });
-  ExpireFirstSession();
+  LoseFirstLocks();
   ASSERT_TRUE(executor.RunUntil([&] { return written.has_value(); }));
   EXPECT_FALSE(*written);
   ASSERT_OK(SetLock(*locked, {.mode = LockMode::kUnlocked}));
@@ -147,15 +157,15 @@ TEST_F(SessionExpiryTest, LockOfAnotherHandleFencesAWriteBackInFlight) {
       {&extent, 1},
       WriteCondition{.may_replace_any_data = true, .is_fencing_lock = [](const FileLock&) { return true; }},
       {}, [&](Result<void> result) { written = std::move(result); });
-  ExpireFirstSession();
+  LoseFirstLocks();
   ASSERT_TRUE(executor.RunUntil([&] { return written.has_value(); }));
   EXPECT_ERROR(*written, ErrorCode::kIoError);
   EXPECT_EQ(Read(*file, 0, 3), "");
 }
 
 TEST_F(SessionExpiryTest, RecoveredLocksAreThoseOfTheLeader) {
+  const auto unlocked = OpenAs(first, 1000, {.is_writable = true, .create = true});
   const auto locked = Open(first);
-  const auto unlocked = Open(first);
   const SavedHandle saved = locked->Save();
   const FileLock lock{.mode = LockMode::kExclusive, .begin = 5, .end = 9, .owner = 1};
   ASSERT_OK(
@@ -163,7 +173,7 @@ TEST_F(SessionExpiryTest, RecoveredLocksAreThoseOfTheLeader) {
   locked->RecoverLocks(LockKind::kRange, /*owner=*/1);
   unlocked->RecoverLocks(LockKind::kRange, /*owner=*/2);
   executor.RunFor(1s);
-  ExpireFirstSession();
+  LoseFirstLocks();
   EXPECT_ERROR(Write(*locked, 0, "data"), ErrorCode::kIoError);
   EXPECT_OK(Write(*unlocked, 0, "data"));
   ASSERT_OK(SetLock(*locked, {.mode = LockMode::kUnlocked, .begin = 5, .end = 9, .owner = 1}));
@@ -232,7 +242,7 @@ TEST_F(SessionExpiryTest, OwnerOfLostLockGetsNoOtherLock) {
   constexpr FileLock kSecondRange{.mode = LockMode::kExclusive, .begin = 10, .end = 11, .owner = 1};
   for (FileHandle* locker : {file.get(), sibling.get()}) {
     ASSERT_OK(SetLock(*file, {.mode = LockMode::kShared, .begin = 0, .end = 5, .owner = 1}));
-    ExpireFirstSession();
+    LoseFirstLocks();
     EXPECT_ERROR(SetLock(*locker, kSecondRange), ErrorCode::kIoError);
     EXPECT_OK(SetLock(*other, kExclusiveLock));
     ASSERT_OK(SetLock(*other, {}));
@@ -644,13 +654,13 @@ TEST_F(SessionExpiryTest, LeaderThatNoStorageServerHearsKeepsSessions) {
 }
 
 TEST_F(SessionExpiryTest, OnlyLocksThatAreStillHeldAreLost) {
-  const auto released = Open(first);
+  const auto released = OpenAs(first, 1000, {.is_writable = true, .create = true});
   const auto partly_released = Open(first);
   ASSERT_OK(SetLock(*released, {.mode = LockMode::kExclusive, .begin = 0, .end = 10, .owner = 1}));
   ASSERT_OK(SetLock(*partly_released, {.owner = 1}));
   ASSERT_OK(SetLock(*partly_released, {.mode = LockMode::kShared, .begin = 0, .end = 10, .owner = 2}));
   ASSERT_OK(SetLock(*partly_released, {.begin = 0, .end = 9, .owner = 2}));
-  ExpireFirstSession();
+  LoseFirstLocks();
   EXPECT_ERROR(TryRead(*partly_released, 0, 1), ErrorCode::kIoError);
   EXPECT_OK(Write(*released, 0, "x"));
 }

@@ -50,6 +50,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
         deadline_(std::move(deadline)),
         start_time_(context_.executor.GetTime()),
         lock_loss_count_(access_.handle->lock_loss_count()),
+        user_loss_count_(access_.handle->user_locks().loss_count()),
         tag_{.job = access_.handle->capability().job, .ordering_key = context_.executor.GetWallTime()} {}
   virtual ~Transfer() = default;
 
@@ -134,7 +135,8 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     const HandleState& handle = *access_.handle;
     if (!is_write_) return !handle.MayBeLost();
     return handle.MayWrite(ignores_lost_locks_) && handle.IsConfirmedIn(layouts_.generation()) &&
-           (ignores_lost_locks_ || handle.lock_loss_count() == lock_loss_count_);
+           (ignores_lost_locks_ || (handle.lock_loss_count() == lock_loss_count_ &&
+                                    handle.user_locks().loss_count() == user_loss_count_));
   }
 
   // Repeats `piece` once the leader has confirmed the handle.
@@ -142,9 +144,13 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     context_.executor.Post([this, self = shared_from_this(), piece] {
       access_.handle->Confirm(is_write_ ? layouts_.generation() : 0, deadline_,
                               [this, self, piece](Result<void> checked) {
-                                if (checked && is_write_ && !ignores_lost_locks_)
-                                  checked = access_.handle->CheckLocks(lock_loss_count_);
-                                checked ? RetryPiece(piece) : FailPiece(piece, std::move(checked.error()));
+                                const auto resume = [this, self, piece](Result<void> result) {
+                                  result ? RetryPiece(piece) : FailPiece(piece, std::move(result.error()));
+                                };
+                                if (!checked || !is_write_ || ignores_lost_locks_) return resume(checked);
+                                checked = access_.handle->CheckLocks(lock_loss_count_);
+                                if (!checked) return resume(checked);
+                                access_.handle->user_locks().Verify(user_loss_count_, deadline_, resume);
                               });
     });
   }
@@ -249,6 +255,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   const Deadline deadline_;
   const TimePoint start_time_;
   const uint64_t lock_loss_count_;
+  const uint64_t user_loss_count_;
   RequestTag tag_;
   absl::InlinedVector<Piece, 1> waiting_;  // The last is the next to start.
   uint32_t active_count_ = 0;
@@ -440,7 +447,7 @@ class WriteTransfer final : public Transfer {
         head_first_(std::move(head_first)),
         fencing_holders_(ListFencingHolders()),
         is_under_lock_((!condition_ || condition_->may_replace_any_data) &&
-                       (this->access().handle->HasLocks() || !fencing_holders_.empty())),
+                       (!this->access().handle->user_locks().IsEmpty() || !fencing_holders_.empty())),
         done_(std::move(done)) {
     this->access().file->settled_size->BeginWrite(lowest_offset_);
   }
@@ -676,6 +683,7 @@ void StartWrite(HandleAccess access, std::span<const WriteExtent> extents, Deadl
                 Callback<void> done, std::optional<WriteCondition> condition) {
   const uint64_t lowest_offset =
       extents.empty() ? kMaxFileSize : std::ranges::min(extents, {}, &WriteExtent::offset).offset;
+  done = VerifyUserLocksAfter(*access.handle, deadline, std::move(done));
   std::make_shared<WriteTransfer>(std::move(access), lowest_offset, std::move(deadline), std::move(condition),
                                   std::move(done))
       ->Start(extents);

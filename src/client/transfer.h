@@ -49,4 +49,21 @@ struct HeadFirstWrite {
 void StartHeadFirstWrite(HandleAccess access, const WriteExtent& extent,
                          std::shared_ptr<HeadFirstWrite> write, Deadline deadline, Callback<void> done);
 
+// Makes a write that starts now fail unless its user's locks last until its end. The next holder of a lock
+// may have read the range just before the write arrived.
+template <typename T>
+Callback<T> VerifyUserLocksAfter(const HandleState& handle, const Deadline& deadline, Callback<T> done) {
+  UserLocks& locks = handle.user_locks();
+  if (locks.IsEmpty()) return done;
+  return
+      [&locks, deadline, loss_count = locks.loss_count(), done = std::move(done)](Result<T> result) mutable {
+        if (!result) return done(std::move(result));
+        locks.Verify(loss_count, deadline, [result, done = std::move(done)](Result<void> verified) mutable {
+          if (!verified && ClassifyError(verified.error().code) == ErrorClass::kRetryable)
+            verified.error().code = ErrorCode::kOutcomeUnknown;
+          done(verified ? std::move(result) : ForwardError(verified));
+        });
+      };
+}
+
 }  // namespace fairfs

@@ -261,6 +261,14 @@ absl::AnyInvocable<void(Task)> BeginLockRelease(MountState& mount, const MountHa
     return is_released;
   });
   if (unlocks.empty()) return [](Task done) { done(); };
+  // A lost lock fails all changes of its user, and the kernel does not wait for a release.
+  for (const FileLock& unlock : unlocks) {
+    const auto is_lost = [&](const FileLock& lock) {
+      return lock.mode == LockMode::kUnlocked && lock.kind == unlock.kind && lock.owner == unlock.owner;
+    };
+    if (handle.file->HasLock(is_lost))
+      handle.file->SetLock(unlock, /*wait=*/false, {kNoTimeout}, [](const Result<void>&) {});
+  }
   return [&mount, unlocks, id = handle.id, file = handle.file,
           release = state.lock_releases.emplace_back(
               std::make_shared<LockRelease>(LockRelease{.unlocks = unlocks}))](Task done) {

@@ -177,6 +177,7 @@ Result<FileAttributes> Execute(Operation& operation, const StatRequest& request)
 }
 
 Result<FileAttributes> Execute(Operation& operation, const SetAttributesRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(CheckLockHandle(operation));
   Result<Inode> inode = ResolveInode(operation, request.path, request.follow_symlink);
   if (!inode) return ForwardError(inode);
   FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
@@ -209,6 +210,7 @@ Result<ExtendedAttributeReply> Execute(Operation& operation, const GetExtendedAt
 }
 
 Result<EmptyReply> Execute(Operation& operation, const SetExtendedAttributeRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(CheckLockHandle(operation));
   if (IsAclAttribute(request.name)) return SetAcl(operation, request);
   if (request.value && request.name == kWriteBehindAttribute)
     FAIRFS_RETURN_IF_ERROR(ParseSize(*request.value));

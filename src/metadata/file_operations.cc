@@ -263,6 +263,7 @@ Result<Inode> LoadOpenInode(Operation& operation, FileId file, const std::option
 }
 
 Result<OpenReply> Execute(Operation& operation, const OpenRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(CheckLockHandle(operation));
   FAIRFS_RETURN_IF_ERROR(CheckAttached(operation));
   bool is_created = false;
   Result<Inode> inode;
@@ -305,7 +306,8 @@ Result<OpenReply> Execute(Operation& operation, const OpenRequest& request) {
                         LoadSegments(transaction, *inode, 0, count, count, ScanOrder::kAscending)),
       .write_behind_bytes = request.is_writable ? LoadWriteBehindBytes(transaction, *inode) : std::nullopt,
       .leader_time = std::max(transaction.time(), inode->report_floor - operation.clock_offset + 1ns),
-      .is_over_quota = request.is_writable && !CheckQuota(transaction, *inode, 1)};
+      .is_over_quota = request.is_writable && !CheckQuota(transaction, *inode, 1),
+      .has_restored_locks = RestoreExpiredLocks(operation, inode->GetId(), request)};
 }
 
 Result<EmptyReply> Execute(Operation& operation, const CloseRequest& request) {
@@ -343,6 +345,7 @@ Result<EmptyReply> Execute(Operation& operation, const CloseRequest& request) {
 }
 
 Result<TruncateReply> Execute(Operation& operation, const TruncateRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(CheckLockHandle(operation));
   FAIRFS_RETURN_IF_ERROR(CheckAttached(operation));
   bool has_writable_handle = false;
   if (request.handle != 0 && request.path.path.empty()) {

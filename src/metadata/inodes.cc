@@ -24,6 +24,7 @@ void ScheduleObjectDeletion(Transaction& transaction, const Inode& inode) {
 void DeleteInode(Transaction& transaction, const Inode& inode) {
   const FileId file = inode.GetId();
   transaction.Erase(MakeKey(Table::kInode, file));
+  if (inode.may_have_expired_locks) transaction.Erase(MakeKey(Table::kExpiredLocks, file));
   if (inode.extended_attribute_count != 0) {
     for (KeyValue& entry :
          transaction.ScanValues(MakePrefixRange(MakeKey(Table::kExtendedAttribute, file)))) {

@@ -1,6 +1,8 @@
 // Advisory locks. All locks of a file are one record.
 #include <algorithm>
 
+#include "metadata/cluster_state.h"
+#include "metadata/expired_locks.h"
 #include "metadata/operations.h"
 
 namespace fairfs {
@@ -145,6 +147,11 @@ Result<EmptyReply> Execute(Operation& operation, const SetLockRequest& request) 
       RecordAppendOutcome(operation.transaction, request.file, requested.client, *request.has_append_ended);
     }
     if (is_lock_held) RemoveAppendReservation(operation.transaction, requested.client, request.file);
+  } else {
+    UpdateExpiredLocks(operation.transaction, request.file, [&](LockList& expired_locks) {
+      if (request.lock.mode == LockMode::kUnlocked) expired_locks = ApplyLock(expired_locks, requested);
+      return !FindConflict(expired_locks, requested);
+    });
   }
   if (!locks.empty() || !old_locks.empty())
     StoreLocks(operation.transaction, requested.client, request.file, locks);
@@ -193,7 +200,36 @@ Result<ListLocksReply> Execute(Operation& operation, const ListLocksRequest& req
   return reply;
 }
 
-void ReleaseLocks(Transaction& transaction, ClientId client, FileId file) {
+bool RestoreExpiredLocks(Operation& operation, FileId file, const OpenRequest& request) {
+  // A restore has undone the record of the grants since its backup.
+  if (request.expired_lock_handle == 0 ||
+      request.expired_lock_generation < operation.cluster.map().GetIdentity().restore_stamp)
+    return false;
+  const ClientId client = operation.context.id.client;
+  const std::optional<LockList> expired_locks =
+      TakeExpiredLocks(operation.transaction, client, file, request.expired_lock_handle);
+  if (!expired_locks) return false;
+  LockList locks = LoadLocks(operation.transaction, file);
+  if (locks.size() + expired_locks->size() > kMaxLocksPerFile) {
+    UpdateExpiredLocks(operation.transaction, file, [](const LockList&) { return false; });
+    return false;
+  }
+  locks.insert(locks.end(), expired_locks->begin(), expired_locks->end());
+  StoreLocks(operation.transaction, client, file, locks);
+  return true;
+}
+
+Result<void> CheckLockHandle(Operation& operation) {
+  const RequestContext& context = operation.context;
+  if (context.lock_handle == 0 || operation.transaction.Get<HandleRecord>(
+                                      MakeKey(Table::kHandle, context.id.client, context.lock_handle)))
+    return {};
+  return MakeError(ErrorCode::kUnavailable,
+                   "handle {} of the caller's locks is closed or its session has expired",
+                   context.lock_handle);
+}
+
+void ReleaseLocks(Transaction& transaction, ClientId client, FileId file, bool is_expiry) {
   LockList locks = LoadLocks(transaction, file);
   // The client may still complete its append, or have written a part of it.
   const uint64_t end =
@@ -204,6 +240,13 @@ void ReleaseLocks(Transaction& transaction, ClientId client, FileId file) {
       SetChargedBytes(transaction, *inode, std::max(inode->charged_bytes, end));
       StoreInode(transaction, *inode);
     }
+  }
+  if (is_expiry) {
+    LockList expired_locks;
+    std::ranges::copy_if(locks, std::back_inserter(expired_locks), [&](const HeldLock& held) {
+      return held.client == client && held.lock.kind != LockKind::kAppend;
+    });
+    RecordExpiredLocks(transaction, client, file, std::move(expired_locks));
   }
   std::erase_if(locks, [&](const HeldLock& held) { return held.client == client; });
   StoreLocks(transaction, client, file, locks);

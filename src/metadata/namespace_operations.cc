@@ -132,6 +132,7 @@ void MoveInto(Transaction& transaction, Inode& directory, std::string_view name,
 }  // namespace
 
 Result<FileAttributes> Execute(Operation& operation, const MakeNodeRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(CheckLockHandle(operation));
   if (request.type > FileType::kCharacterDevice) {
     return MakeError(ErrorCode::kInvalidArgument, "file type {} is unknown", static_cast<int>(request.type));
   }
@@ -161,6 +162,7 @@ Result<FileAttributes> Execute(Operation& operation, const MakeNodeRequest& requ
 }
 
 Result<RemoveReply> Execute(Operation& operation, const RemoveRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(CheckLockHandle(operation));
   Result<ResolvedPath> path = ResolveEntry(operation, request.path);
   if (!path) return ForwardError(path);
   std::optional<Inode>& inode = path->inode;
@@ -181,6 +183,7 @@ Result<RemoveReply> Execute(Operation& operation, const RemoveRequest& request) 
 }
 
 Result<EmptyReply> Execute(Operation& operation, const RenameRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(CheckLockHandle(operation));
   if (request.mode > RenameMode::kExchange) {
     return MakeError(ErrorCode::kInvalidArgument, "rename mode {} is unknown",
                      static_cast<int>(request.mode));
@@ -236,6 +239,7 @@ Result<EmptyReply> Execute(Operation& operation, const RenameRequest& request) {
 }
 
 Result<FileAttributes> Execute(Operation& operation, const LinkRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(CheckLockHandle(operation));
   Result<Inode> inode = ResolveInode(operation, request.source, /*follow_symlink=*/false);
   if (!inode) return ForwardError(inode);
   Result<ResolvedPath> path = ResolveNewName(operation, request.destination);

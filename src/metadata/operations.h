@@ -55,7 +55,12 @@ Result<ListLocksReply> Execute(Operation& operation, const ListLocksRequest& req
 Result<std::optional<HeldLock>> FindLockConflict(Operation& operation, const TestLockRequest& request);
 // Lowers the end of the file's AppendRecord, if any, to `size`.
 void ClipAppendReservation(Transaction& transaction, FileId file, uint64_t size);
-void ReleaseLocks(Transaction& transaction, ClientId client, FileId file);
+// With `is_expiry`, RestoreExpiredLocks can undo this.
+void ReleaseLocks(Transaction& transaction, ClientId client, FileId file, bool is_expiry);
+// See OpenRequest::expired_lock_handle. Returns whether the caller has its locks of `file` again.
+bool RestoreExpiredLocks(Operation& operation, FileId file, const OpenRequest& request);
+// See RequestContext::lock_handle.
+Result<void> CheckLockHandle(Operation& operation);
 
 // admin_operations.cc
 Result<JobSettings> Execute(Operation& operation, const SetJobRequest& request);

@@ -16,6 +16,7 @@ enum class Table : char {
   kPastMembership = 'M',     // the map version that replaced it: MembershipRecord
   kJobTableHeader = 'V',     // JobTableHeader
   kDeletionWitnesses = 'W',  // group: vector<DiskId>; see deletion_witnesses.h
+  kExpiredLocks = 'X',       // file: vector<ExpiredLocksRecord>, the earliest first
   kAppend = 'a',             // file: AppendRecord
   kCounters = 'c',           // Counters
   kDeletion = 'd',           // file: DeletionRecord
@@ -132,6 +133,7 @@ struct Inode {
   bool has_unlocked_append = false;
   // Those that have had the append lock and have not reported the end of that append.
   std::vector<ClientId> appending_clients;
+  bool may_have_expired_locks = false;  // In Table::kExpiredLocks.
 
   void ClearAppendFloor() {
     appending_clients.clear();
@@ -241,6 +243,15 @@ struct AppendRecord {
 struct HeldLock {
   ClientId client;
   FileLock lock;
+};
+
+// See expired_locks.h.
+struct ExpiredLocksRecord {
+  static constexpr size_t kRequiredFieldCount = 3;
+
+  ClientId client;
+  std::vector<HeldLock> locks;    // Empty once the client has taken them back.
+  std::vector<HandleId> handles;  // That expired with them, and have not been reopened.
 };
 
 enum class SessionState : uint8_t {

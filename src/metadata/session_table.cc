@@ -1,5 +1,6 @@
 #include "metadata/session_table.h"
 
+#include "metadata/expired_locks.h"
 #include "metadata/operations.h"
 
 namespace fairfs {
@@ -231,7 +232,7 @@ size_t SessionTable::ReleasePage(ClientId client) {
       transaction.Scan<FileId>(MakePrefixRange(MakeKey(Table::kLockHolder, client)), kReleasePageSize);
   for (const Row<FileId>& row : locked_files) {
     if (transaction.IsLarge()) break;
-    ReleaseLocks(transaction, client, row.record);
+    ReleaseLocks(transaction, client, row.record, /*is_expiry=*/record.state == SessionState::kExpiring);
   }
   // The locks go first, because an AppendRecord is valid only while its file is open.
   const auto handles = locked_files.size() == kReleasePageSize
@@ -252,6 +253,7 @@ size_t SessionTable::ReleasePage(ClientId client) {
       FileAttributes& attributes = inode->attributes;
       attributes.modification_time = attributes.change_time = inode->writer_loss_time = transaction.time();
     }
+    RecordExpiredHandle(transaction, client, *inode, GetKeyInteger(key, 1));
     ReleaseHandle(transaction, key, handle, *inode);
   }
   if (locked_files.size() == kReleasePageSize || handles.size() == kReleasePageSize ||

@@ -59,7 +59,8 @@ struct OpenReply {
   uint64_t buffer_grant_number = 0;
   // For the times of WriteReport. It is later than every explicit change of the modification time so far.
   std::optional<FileTime> leader_time;
-  bool is_over_quota = false;  // A write that extends the file needs a RecordAccessRequest first.
+  bool is_over_quota = false;       // A write that extends the file needs a RecordAccessRequest first.
+  bool has_restored_locks = false;  // See OpenRequest::expired_lock_handle.
 };
 
 // Opens a regular file (kIsDirectory for a directory). The handle keeps an unlinked file alive. While a
@@ -92,6 +93,10 @@ struct OpenRequest {
   bool will_prepare_write = false;
   // An executable file with a reader gives kWouldBlock, so that the client sends a CheckExecutionRequest.
   bool checks_execution = false;
+  // For a reopen: the lost handle if it had locks, and the generation in which it was last confirmed. The
+  // client gets its locks of the file back unless a conflicting one has been granted since.
+  HandleId expired_lock_handle = 0;
+  uint64_t expired_lock_generation = 0;
 };
 
 struct SetBufferingReply {

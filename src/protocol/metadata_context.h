@@ -30,6 +30,10 @@ struct Credentials {
   std::vector<uint32_t> omitted_groups;
 };
 
+// The `id.sequence` of the OpenRequest that created the handle, so a client that abandons an open can still
+// close it. Zero is no handle.
+using HandleId = uint64_t;
+
 struct RequestContext {
   static constexpr size_t kRequiredFieldCount = 4;
 
@@ -42,6 +46,9 @@ struct RequestContext {
   // Nobody waits for the reply, so the commit may wait a few milliseconds for one that somebody does wait
   // for.
   bool is_background = false;
+  // If it is not zero, a change of a file or a name gives kUnavailable unless the session still has this
+  // handle, and so the locks that the change relies on.
+  HandleId lock_handle = 0;
 };
 
 // A path relative to the directory `base`, as in openat. An absolute path starts at the root, and an empty
@@ -53,10 +60,6 @@ struct PathReference {
   FileId base = kRootDirectory;
   std::string path;
 };
-
-// The `id.sequence` of the OpenRequest that created the handle, so a client that abandons an open can still
-// close it. Zero is no handle.
-using HandleId = uint64_t;
 
 // Declares what Dispatcher needs of a request struct. `Body` is the reply.
 #define FAIRFS_METADATA_REQUEST(type, Body, is_mutation) \

@@ -33,7 +33,8 @@ TEST(FormatPinsTest, MetadataFormatIsUnchanged) {
   FormatPins pins;
   pins.AddTypes<Table, AccountSettings, DiskInfo, GroupInfo, JobRecord, LeaseHolderRecord, JobTableHeader,
                 AppendRecord, BackupObjectRecord, Counters, DeletionRecord, HandleRecord, Inode, HeldLock,
-                SessionRecord, QuotaRecord, ReplyRecord, SegmentLayout, TruncationRecord, MembershipRecord>();
+                ExpiredLocksRecord, SessionRecord, QuotaRecord, ReplyRecord, SegmentLayout, TruncationRecord,
+                MembershipRecord>();
   pins.AddTypes<AppliedPosition, LogHead, LogEntryKind, StoredEntry, WitnessRecord, BackupFrameHeader>();
   pins.AddTypes<CodeSetTable, SegmentBases, AttemptRecord>();
   pins.AddBytes("value of a directory entry", Encode(FileId{0x0102}));

@@ -7,11 +7,15 @@ import os
 import struct
 import subprocess
 import sys
+from pathlib import Path
+from subprocess import PIPE
 
 import pytest
 
-from conftest import KnownBugError, check_result, list_processes, wait_until
+from conftest import list_processes, wait_until
 from mount_support import mount_cluster, pause_processes, start_python
+
+FIRST_UID = 61000
 
 
 def test_descriptor_that_lost_its_lock_fails_until_it_unlocks(start_cluster):
@@ -37,6 +41,8 @@ def test_descriptor_that_lost_its_lock_fails_until_it_unlocks(start_cluster):
         assert os.pread(reader, 3, 0) == b"old"
         with pause_processes(*list_processes(paused)):
             fcntl.lockf(next_writer, fcntl.LOCK_EX)
+            with open(other / "read", "rb") as next_reader:
+                fcntl.flock(next_reader, fcntl.LOCK_EX)
             os.pwrite(next_writer, b"new", 0)
         for call in (lambda: os.pwrite(writer, b"bad", 0), lambda: os.pread(reader, 3, 0),
                      lambda: os.pread(unlocked, 3, 0)):
@@ -48,6 +54,7 @@ def test_descriptor_that_lost_its_lock_fails_until_it_unlocks(start_cluster):
         with pytest.raises(OSError) as raised:
             fcntl.lockf(writer, fcntl.LOCK_EX)
         assert raised.value.errno == errno.EIO
+        fcntl.flock(reader, fcntl.LOCK_UN)
         fcntl.lockf(writer, fcntl.LOCK_UN)
         fcntl.lockf(writer, fcntl.LOCK_EX)
         os.pwrite(writer, b"N", 0)
@@ -67,9 +74,22 @@ CALLS_AFTER_CLOSE = {
 }
 
 
+def open_as(uid, path):
+    """The user needs no access to the parent of the mount."""
+    directory = os.open(path.parent, os.O_PATH)
+    os.seteuid(uid)
+    try:
+        return open(os.open(path.name, os.O_RDWR, dir_fd=directory), "r+b", 0)
+    finally:
+        os.seteuid(0)
+        os.close(directory)
+
+
 @pytest.fixture(scope="module")
 def descriptors_after_lock_loss(cluster):
-    """For each file: the descriptor whose lock is lost, and another descriptor of this process."""
+    """For each file: the descriptor whose lock is lost, and another descriptor of this process.
+
+    Each file has a user of its own, because a lost lock fails all changes of its user."""
     with contextlib.ExitStack() as stack:
         paused, other = (
             stack.enter_context(mount_cluster(cluster, cluster.directory / name))
@@ -81,11 +101,10 @@ def descriptors_after_lock_loss(cluster):
         lock_calls.update({f"closed_{name}": fcntl.flock for name in CALLS_AFTER_CLOSE})
         lock_calls.update(closed_pread=lock_open_file_description, closed_copy=lock_open_file_description)
         lock_calls.update(mapped_twice=fcntl.lockf, preloaded=fcntl.lockf, **DESCRIPTION_LOCK_CALLS)
-        for name, lock_file in lock_calls.items():
+        for uid, (name, lock_file) in enumerate(lock_calls.items(), FIRST_UID):
             (other / name).write_bytes(b"old")
-            descriptors[name] = [
-                stack.enter_context(open(paused / name, "r+b", 0)).fileno() for _ in range(2)
-            ]
+            os.chown(other / name, uid, -1)
+            descriptors[name] = [stack.enter_context(open_as(uid, paused / name)).fileno() for _ in range(2)]
             lock_file(descriptors[name][0], fcntl.LOCK_EX)
         with pause_processes(*list_processes(paused)):
             for name, lock_file in lock_calls.items():
@@ -119,16 +138,51 @@ def test_lost_description_lock_fails_write_through_second_descriptor(descriptors
     assert os.pread(second, 3, 0) == b"New"
 
 
-@pytest.mark.xfail(
-    raises=KnownBugError, strict=True, reason="LOSS81: a lock fences only its descriptor and its process"
-)
 def test_lost_flock_fails_write_of_child_through_own_descriptor(descriptors_after_lock_loss):
     locked, second = descriptors_after_lock_loss["inherited"]
-    path = os.readlink(f"/proc/self/fd/{locked}")
-    command = ["dd", f"of={path}", "conv=notrunc"]
-    exit_status = subprocess.run(command, input=b"bad", pass_fds=[locked], timeout=120).returncode
-    outcome = exit_status, read_in_other_process(second)
-    check_result(outcome, (1, b"new"), is_known_bug=outcome == (0, b"bad"))
+    path = Path(get_path(locked))
+    command = ["dd", f"of={path.name}", "conv=notrunc"]
+    child = subprocess.run(command, input=b"bad", cwd=path.parent, user=path.stat().st_uid, timeout=120)
+    assert (child.returncode, read_in_other_process(second)) == (1, b"new")
+
+
+def test_command_of_flock_fails_only_if_its_lock_was_taken(start_cluster):
+    cluster = start_cluster("--servers", 2)
+    updates = {
+        "overwrite": 'echo "$old first" > $0',
+        "rename": 'echo "$old first" > $0.new && mv $0.new $0',
+        "append": "echo first >> $0",
+        "remove": "rm $0",
+    }
+    with contextlib.ExitStack() as stack:
+        contended, uncontended, other = (
+            stack.enter_context(mount_cluster(cluster, cluster.directory / name)) for name in "abc"
+        )
+        processes = {}
+        for name, update in [*updates.items(), ("uncontended", updates["rename"])]:
+            (other / name).write_text("start\n")
+            script = f"old=$(cat $0); echo locked; read line; {update}"
+            command = ["flock", f"{name}.lock", "sh", "-c", script, name]
+            processes[name] = stack.enter_context(subprocess.Popen(
+                command, cwd=contended if name in updates else uncontended, stdin=PIPE, stdout=PIPE
+            ))
+            processes[name].stdout.readline()
+        # Its lock on this file shows when the second mount's session has expired.
+        command = ["flock", "marker", "sh", "-c", "echo locked; read line"]
+        marker = stack.enter_context(subprocess.Popen(command, cwd=uncontended, stdin=PIPE, stdout=PIPE))
+        marker.stdout.readline()
+        with pause_processes(*list_processes(contended), *list_processes(uncontended)):
+            for name in updates:
+                script = f"echo second >> {name}"
+                subprocess.run(["flock", f"{name}.lock", "sh", "-c", script], cwd=other, check=True)
+            subprocess.run(["flock", other / "marker", "true"], check=True)
+        marker.communicate(timeout=120)
+        for process in processes.values():
+            process.stdin.close()
+            assert (process.wait(120) == 0) == (process is processes["uncontended"])
+        (contended / "after").write_text("The locks are closed.")
+        assert {(other / name).read_text() for name in updates} == {"start\nsecond\n"}
+        assert (other / "uncontended").read_text() == "start first\n"
 
 
 def test_lost_flock_fails_stores_through_mapping_of_second_descriptor(descriptors_after_lock_loss):
