@@ -83,7 +83,7 @@ TEST(CodeSetsTest, OversizedDomainIsInEverySetAndTinyDiskInFew) {
   ExpectDifferentDomains(table, disks);
   std::map<DiskId, uint32_t> counts = CountSets(table.sets);
   EXPECT_EQ(counts[DiskId{6}] + counts[DiskId{7}], table.sets.size());
-  EXPECT_NEAR(counts[DiskId{0}], table.sets.size() / 2, 1);
+  EXPECT_NEAR(counts[DiskId{0}], table.sets.size() / 2.0, 1);
   EXPECT_EQ(counts[DiskId{8}], 0);
 }
 

@@ -64,8 +64,8 @@ TEST(ReedSolomonTest, EveryErasurePatternDecodes) {
     std::fill_n(erasures.begin(), code.data_count, 0);
     do {
       std::vector<CodedPiece> pieces = stripe;
-      std::ranges::stable_partition(pieces,
-                                    [&](const auto& piece) { return erasures[piece.member_index] == 0; });
+      std::stable_partition(pieces.begin(), pieces.end(),
+                            [&](const auto& piece) { return erasures[piece.member_index] == 0; });
       ASSERT_NO_FATAL_FAILURE(ExpectRebuilt(code, pieces)) << FormatErasureCode(code);
     } while (std::ranges::next_permutation(erasures).found);
   }
