@@ -339,7 +339,7 @@ bool IsKernelTruncation(const KernelRequest& request, FileId file, uint64_t size
 }
 
 // `handle` may be null.
-void Truncate(const KernelRequest& request, FileId file, const struct stat& values, int fields,
+void SendTruncation(const KernelRequest& request, FileId file, const struct stat& values, int fields,
               const std::shared_ptr<MountHandle>& handle) {
   const uint64_t size = values.st_size;
   request.mount().read_cache.BeginTruncation(file);
@@ -358,6 +358,13 @@ void Truncate(const KernelRequest& request, FileId file, const struct stat& valu
                           request.options(), std::move(change));
   };
   TruncateUnderOwnerLocks(request, file, handle, size, std::move(done));
+}
+
+void Truncate(const KernelRequest& request, FileId file, const struct stat& values, int fields,
+              const std::shared_ptr<MountHandle>& handle) {
+  Task send = [=] { SendTruncation(request, file, values, fields, handle); };
+  const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(file);
+  kernel ? kernel->WaitForProbes(std::move(send)) : send();
 }
 
 void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values, int fields,
@@ -395,12 +402,8 @@ void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values,
       return ClearSetIdBitsForWriter(self, handle, [=] { Truncate(self, file, values, fields, handle); });
     CheckRemoteExecution(self, file, [=] { Truncate(self, file, values, fields, /*handle=*/nullptr); });
   };
-  Task start = [request, file, truncate] {
-    WaitForOwnClosedLocks(request, file, SelectLocksOfThread(request.GetThreadId()),
-                          request.MakeContinuation<void>(truncate));
-  };
-  const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(file);
-  kernel ? kernel->WaitForProbes(std::move(start)) : start();
+  WaitForOwnClosedLocks(request, file, SelectLocksOfThread(request.GetThreadId()),
+                        request.MakeContinuation<void>(truncate));
 }
 
 void GetUsage(fuse_req_t request, fuse_ino_t node) {

@@ -9,8 +9,9 @@ namespace {
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kExpiryPollInterval = 1ms;
 constexpr Duration kProbePollInterval = 200us;
-// After this time the size grows anyway, and the reads that a probe could damage fail.
-constexpr Duration kMaxProbeWait = 1s;
+constexpr Duration kMaxProbeWait = 500ms;
+// The holder of the page lease may be in a truncation that waits for this step.
+constexpr Duration kMaxLoweringWait = 100ms;
 constexpr size_t kMaxDescriptorThreadCount = 16;
 // Writers wait for the refresh, and the leader ends all of this mount's leases after kFileLeaseDuration.
 constexpr Duration kOptionalRefreshTimeout = 1500ms;
@@ -242,7 +243,7 @@ void KernelFile::Advance() {
     if ((needs_unbounded_size || is_costly) && !NeedsLease()) return GiveUpLease();
     if (needs_refresh) return Refresh();
     if (!current_step_waiters_.empty() && !size_.IsApplied())
-      return size_.Apply([self = shared_from_this()] { self->FinishStep(); });
+      return ApplySize();
   } else if (NeedsLease() ? !leases_.IsLeaderUnreachable() : ShouldTryLease()) {
     return has_failed_size_query_ ? CheckSizeQuery() : AcquireLease();
   } else if (NeedsSize() && !IsUnbounded()) {
@@ -385,7 +386,7 @@ void KernelFile::ReplaceSize(uint64_t queried_size, uint64_t own_change_count, u
   // The writes that have made the file grow are not acknowledged before this step ends.
   if (new_size > size() && IsExact() && size_.IsClearingBytes() && !std::exchange(is_growth_delayed_, true)) {
     ScheduleProgress();
-    return WaitForProbes([this] { size_.IsClearingBytes() ? QuerySize() : Refresh(); });
+    return WaitForRunningProbes([this] { size_.IsClearingBytes() ? QuerySize() : Refresh(); });
   }
   is_growth_delayed_ = false;
   // The last page ends in zeros, and the kernel clears that part again at each write-back.
@@ -398,24 +399,42 @@ void KernelFile::ReplaceSize(uint64_t queried_size, uint64_t own_change_count, u
   ++query_count_;
   ++event_count_;
   is_acquiring_ = is_refreshing_ = false;
+  ApplySize();
+}
+
+void KernelFile::ApplySize() {
   ScheduleProgress();
-  size_.Apply([self = shared_from_this()] { self->FinishStep(); });
+  size_.Apply([this, self = shared_from_this()] {
+    if (!NeedsPageLeaseToLower()) return FinishStep();
+    // A read that waits for the same lease needs this step to end.
+    PollUntil([](const KernelFile& file) { return !file.NeedsPageLeaseToLower() || !file.reader_.IsIdle(); }, GetTime() + kMaxLoweringWait,
+              [this, self] { size_.Apply([self] { self->FinishStep(); }); });
+  });
 }
 
-void KernelFile::WaitForProbes(Task done) { WaitForProbesUntil(GetTime() + kMaxProbeWait, std::move(done)); }
-
-void KernelFile::WaitForProbesUntil(TimePoint deadline, Task done) {
-  if (!size_.IsClearingBytes() || GetTime() >= deadline) return done();
-  context_.executor.ScheduleAfter(kProbePollInterval,
-                                  [self = shared_from_this(), deadline, done = std::move(done)]() mutable {
-                                    self->WaitForProbesUntil(deadline, std::move(done));
-                                  });
+void KernelFile::WaitForProbes(Task done) {
+  ++delayed_change_count_;
+  WaitForRunningProbes([this, done = std::move(done)]() mutable {
+    --delayed_change_count_;
+    done();
+  });
 }
 
-// A write that may extend the file changes all pages past its offset.
+void KernelFile::WaitForRunningProbes(Task done) {
+  PollUntil([](const KernelFile& file) { return !file.size_.IsClearingBytes(); }, GetTime() + kMaxProbeWait, std::move(done));
+}
+
+void KernelFile::PollUntil(bool (*is_ready)(const KernelFile&), TimePoint deadline, Task done) {
+  if (is_ready(*this) || GetTime() >= deadline) return done();
+  context_.executor.ScheduleAfter(kProbePollInterval, [self = shared_from_this(), is_ready, deadline, done = std::move(done)]() mutable {
+    self->PollUntil(is_ready, deadline, std::move(done));
+  });
+}
+
+// A write that may extend the file changes all pages past its offset. A running probe may have lowered the size
+// already, and wait for a read that needs the confirmation.
 bool KernelFile::MayLowerSize() const {
-  return IsExact() && (!is_refreshing_ || is_growth_delayed_) && !is_copying_ &&
-         !IsChanging({UINT64_MAX - 1, UINT64_MAX}) && reader_.AreLastReadsFetched();
+  return IsExact() && (!is_refreshing_ || is_growth_delayed_) && !is_copying_ && (!AreRepliesIgnored() || HasRunningProbe()) && !NeedsPageLeaseToLower() && !IsChanging({UINT64_MAX - 1, UINT64_MAX}) && reader_.AreLastReadsFetched();
 }
 
 std::vector<uint32_t> KernelFile::ListDescriptorThreads() const {

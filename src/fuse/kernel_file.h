@@ -57,7 +57,7 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   // Runs `done` once IsExact holds or `options` is cancelled, or no client can change the file because
   // the cluster has no leader. `thread_id` waits for a reply meanwhile.
   void WaitUntilExact(uint32_t thread_id, const CallOptions& options, Task done);
-  // Runs `done` when the file may grow, because no probe will clear the bytes past its size any more.
+  // Runs `done` when a local call may change the size, because no probe will clear the bytes past its size any more.
   void WaitForProbes(Task done);
   // Gives the lease up unless something needs it, and then runs `done`.
   void RequestUnboundedSize(Task done);
@@ -177,7 +177,12 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   // Continues QuerySize with its result, unless `own_change_count_` or `lease_generation_` has changed.
   void ReplaceSize(uint64_t size, uint64_t own_change_count, uint64_t lease_generation);
   void FinishStep();
-  void WaitForProbesUntil(TimePoint deadline, Task done);
+  // Ends a step once the kernel has the size, or the page lease that is needed to lower it takes too long.
+  void ApplySize();
+  // Runs `done` once `is_ready` returns true, or at `deadline`.
+  void PollUntil(bool (*is_ready)(const KernelFile&), TimePoint deadline, Task done);
+  // Runs `done` once no probe will clear bytes any more. After a timeout, the reads that one could damage fail.
+  void WaitForRunningProbes(Task done);
   void RefreshAndThen(Task done);
   void RunExactWaiters();
   // Runs `done` once the kernel's size has reached `size`, or a later truncation has replaced it.
@@ -187,6 +192,8 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   void ScheduleProgress();
   void MakeProgress();
   bool HasPageLease() const;
+  // Whether a probe must wait for the page lease, because a read that blocks it could otherwise wait for long.
+  bool NeedsPageLeaseToLower() const;
   void RequestPageLease();
   void ScheduleLeaseUse(Duration delay);
   void HandleRecall(NoticeCallback done);
@@ -196,6 +203,8 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   bool HasBlockedWriter(uint32_t running_thread_id) const;
 
   bool MayLowerSize() const override;
+  bool HasLastReads() const override { return !reader_.IsIdle(); }
+  bool AreRepliesIgnored() const override { return IsTruncating() || delayed_change_count_ != 0; }
   std::vector<uint32_t> ListDescriptorThreads() const override;
   void HandleSizeProgress() override { ScheduleProgress(); }
   PageReader::Access GetPageAccess() const override;
@@ -241,6 +250,7 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
 
   std::list<ByteRange> changed_pages_;  // Of the running writes.
   std::multiset<uint64_t> write_ends_;
+  uint32_t delayed_change_count_ = 0;  // Of the calls in WaitForProbes.
   uint64_t written_end_ = 0;       // Of the writes that have ended during a size query.
   uint64_t own_change_count_ = 0;  // Of those that a running size query may miss and `written_end_` lacks.
   uint64_t event_count_ = 0;

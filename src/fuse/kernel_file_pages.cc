@@ -32,6 +32,11 @@ bool KernelFile::HasPageLease() const {
   return page_lease_.IsHeld(/*is_exclusive=*/is_mappable) || (!is_mappable && !is_shared_);
 }
 
+bool KernelFile::NeedsPageLeaseToLower() const {
+  return IsExact() && size_.MayBeTooLarge() && is_shared_ && !IsTruncating() &&
+         HasHandle([](const MountHandle& handle) { return handle.has_read_pages; }) && !HasPageLease();
+}
+
 PageReader::Access KernelFile::GetPageAccess() const {
   if (is_copying_) return PageReader::Access::kNone;
   if (is_handle_lost_) return PageReader::Access::kLost;
@@ -50,7 +55,7 @@ void KernelFile::RequestPageLease() {
       !std::exchange(is_use_scheduled_, true)) {
     ScheduleLeaseUse(kMinPageUseTime);
   }
-  if (reader_.IsIdle() || !IsExact() || IsTruncating() || HasPageLease() || !page_lease_.MayRequest()) return;
+  if ((reader_.IsIdle() && !NeedsPageLeaseToLower()) || !IsExact() || IsTruncating() || HasPageLease() || !page_lease_.MayRequest()) return;
   const std::shared_ptr<MountHandle> mappable = FindMappableHandle();
   const std::shared_ptr<FileHandle> file = (mappable ? mappable : handles_.back())->file;
   file->AcquirePageLease(mappable != nullptr, [this, self = shared_from_this(), file,
@@ -74,18 +79,24 @@ void KernelFile::RequestPageLease() {
 void KernelFile::ScheduleLeaseUse(Duration delay) {
   context_.executor.ScheduleAfter(delay, [weak = weak_from_this(), number = page_lease_.request_number()] {
     const std::shared_ptr<KernelFile> self = weak.lock();
-    if (self && number == self->page_lease_.request_number()) self->page_lease_.RecordUse();
+    if (!self) return;
+    self->WaitForRunningProbes([self, number] {
+      if (number == self->page_lease_.request_number()) self->page_lease_.RecordUse();
+      self->ScheduleProgress();
+    });
   });
 }
 
 void KernelFile::HandleRecall(NoticeCallback done) {
-  page_lease_.HandleRecall([this, self = shared_from_this(), done = std::move(done)]() mutable {
+  Task drop_pages = [this, self = shared_from_this(), done = std::move(done)]() mutable {
     reader_.DiscardData(kWholeFile);
     DropPages(kWholeFile, [this, done = std::move(done)]() mutable {
       exclusive_generation_ = 0;
       done(/*is_retained=*/false);
     });
-  });
+  };
+  if (!HasPageLease()) return page_lease_.HandleRecall(std::move(drop_pages));
+  WaitForRunningProbes([this, drop_pages = std::move(drop_pages)]() mutable { page_lease_.HandleRecall(std::move(drop_pages)); });
 }
 
 void KernelFile::OutdatePages() {

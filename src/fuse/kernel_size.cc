@@ -7,8 +7,9 @@ namespace {
 
 // A call that has not returned after this time, which doubles with each such call, may be waiting for a page.
 constexpr Duration kFirstProbeDelay = 500us;
-constexpr Duration kLateRaiseDelay = 1ms;
+constexpr Duration kRetryDelay = 1ms;
 constexpr uint32_t kMaxProbeDelayExponent = 12;
+constexpr uint32_t kMaxBlockingProbeCount = 20;
 constexpr uint32_t kMaxProbeCount = 1000;
 constexpr uint32_t kMaxFailedRaiseProbeCount = 10;
 
@@ -35,6 +36,8 @@ void KernelSize::SetExact(uint64_t size, bool is_applied) {
   } else if (size != size_) {
     RetireSize(size_);
     has_truncation_reply_ = false;
+    may_apply_late_size_ |= late_size_ && observer_.HasLastReads();
+    if (!may_apply_late_size_) late_size_.reset();
   }
   size_ = size;
   max_size_ = std::max(max_size_, size);
@@ -145,7 +148,7 @@ void KernelSize::HandleProbeResult(int64_t kernel_size, uint64_t version) {
     // Without a path to the mount, a notification that waits for the last page can never be confirmed.
     if (kernel_size < 0 && probe_count_ < kMaxFailedRaiseProbeCount) return;
     const uint64_t old_min_size = std::exchange(min_size_, std::max(min_size_, std::min(size, size_)));
-    if (min_size_ != old_min_size) EndChange();
+    if (min_size_ != old_min_size || Reaches(size_)) EndChange();
     return;
   }
   if (size <= size_) {
@@ -153,13 +156,20 @@ void KernelSize::HandleProbeResult(int64_t kernel_size, uint64_t version) {
     max_size_ = size_;
     // That writer waits for a page, so its read is answered first.
     if (MayRaiseLater()) {
-      context_.executor.ScheduleAfter(kLateRaiseDelay, lifetime_.Guard([this, end = written_end_] {
+      context_.executor.ScheduleAfter(kRetryDelay, lifetime_.Guard([this, end = written_end_] {
         RecordPossibleSize(end);
         observer_.HandleSizeProgress();
       }));
     }
-  } else if (context_.read_cache.IsTruncating(file_)) {
-    // The kernel ignores the sizes in replies meanwhile.
+  } else if (observer_.AreRepliesIgnored()) {
+    // Their end starts the next attempt.
+  } else if (kernel_size >= 0 && probe_count_ >= kMaxBlockingProbeCount && observer_.HasLastReads()) {
+    // An answered truncation can wait for one of those reads, while the kernel still ignores replies.
+    has_failed_ = true;
+    context_.executor.ScheduleAfter(kRetryDelay, lifetime_.Guard([this] {
+      has_failed_ = false;
+      observer_.HandleSizeProgress();
+    }));
   } else if (kernel_size >= 0 && probe_count_ < kMaxProbeCount) {
     return SendProbe();
   } else {
@@ -197,11 +207,24 @@ void KernelSize::RecordWriteReply(uint32_t thread_id, uint64_t end, bool is_curr
 void KernelSize::RecordTruncation(uint64_t size) {
   // The truncation holds the inode's lock, so the kernel has applied the replies to all earlier writes.
   written_end_ = current_written_end_ = 0;
+  late_size_ = size;
+  may_apply_late_size_ = false;
   size_ = size;
   min_size_ = std::min(min_size_, size);
   max_size_ = std::max(max_size_, size);
   has_truncation_reply_ = state_ == SizeState::kExact;
   ++version_;
+}
+
+void KernelSize::RecordUnlockedPages() {
+  if (!may_apply_late_size_ || !late_size_) return;
+  may_apply_late_size_ = observer_.HasLastReads();
+  context_.executor.ScheduleAfter(kRetryDelay, lifetime_.Guard([this, size = *late_size_] {
+    min_size_ = std::min(min_size_, size);
+    RecordPossibleSize(size);
+    ++version_;
+    Apply([] {});
+  }));
 }
 
 void KernelSize::PrepareAttributeReply(uint32_t thread_id, uint64_t size) {

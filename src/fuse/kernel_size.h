@@ -24,6 +24,10 @@ class KernelSize {
    public:
     // Whether each page read that a probe could wait for can be answered once the size is confirmed.
     virtual bool MayLowerSize() const = 0;
+    // Whether there is such a read.
+    virtual bool HasLastReads() const = 0;
+    // Whether a truncation or a fallocate may be running, in which the kernel ignores the sizes in replies.
+    virtual bool AreRepliesIgnored() const = 0;
     // Returns some threads that probably have a descriptor of the file.
     virtual std::vector<uint32_t> ListDescriptorThreads() const = 0;
     virtual void HandleSizeProgress() = 0;
@@ -41,7 +45,7 @@ class KernelSize {
   bool Reaches(uint64_t end) const { return min_size_ >= end; }
   bool IsApplied() const { return state_ == SizeState::kExact && min_size_ == size_ && max_size_ == size_; }
   bool MayBeTooLarge() const { return state_ == SizeState::kExact && max_size_ > size_; }
-  // Whether no path leads to the mount, so that the last attempt to lower the size has failed.
+  // Whether the last attempt to lower the size has failed, as it does if no path leads to the mount.
   bool HasFailed() const { return has_failed_ && MayBeTooLarge(); }
   bool HasRunningProbe() const { return running_probe_count_ != 0; }
   // Whether a probe may yet apply `size`, or clear the bytes past the size that it has applied.
@@ -72,6 +76,8 @@ class KernelSize {
   void RecordWriteReply(uint32_t thread_id, uint64_t end, bool is_current);
   // The reply to this truncation sets the kernel's size.
   void RecordTruncation(uint64_t size);
+  // A read has been answered, so a thread that waited for its pages continues.
+  void RecordUnlockedPages();
   // Precedes a lookup or getattr reply with `size`, which the kernel discards unless it does no harm.
   void PrepareAttributeReply(uint32_t thread_id, uint64_t size);
 
@@ -115,6 +121,9 @@ class KernelSize {
   uint64_t max_size_ = kUnboundedSize;
   uint64_t version_ = 0;  // Increases with each event that can outdate the result of a running call.
   bool has_truncation_reply_ = false;  // It makes the kernel's size `size_`.
+  // Linux 7.3 waits for the last page before it applies the larger size of a truncation's reply.
+  std::optional<uint64_t> late_size_;
+  bool may_apply_late_size_ = false;  // Over a newer size.
   bool has_failed_ = false;
 
   Change change_ = Change::kNone;

@@ -131,6 +131,7 @@ void PageReader::Finish(const std::shared_ptr<Read>& read, Result<Buffer> data) 
   if (data) observer_.HandleNewPages(read->access);
   // The caller reads the kernel's size next.
   if (data && read->range.begin + data->size() < read->range.end) size_.RecordAccess(read->thread_id);
+  size_.RecordUnlockedPages();
   pages_.EndRead(read->range, data ? &*data : nullptr);
   std::exchange(read->done, nullptr)(std::move(data));
 }

@@ -827,7 +827,6 @@ def test_sendfile_ends_at_size_if_lease_expires_with_dirty_last_page(mounts: lis
     check_result(outcome, 3, is_known_bug=outcome > 3)
 
 
-@pytest.mark.xfail(raises=KnownBugError, reason="WRONG98: the reply has the unbounded size", strict=False)
 @pytest.mark.parametrize("call", [os.stat, lambda path: os.chmod(path, 0o600)], ids=["lookup", "setattr"])
 def test_reply_during_lease_expiry_exposes_no_zeros_of_last_page(
     mounts: list[Path], call: Callable[[Path], object]
@@ -845,13 +844,7 @@ def test_reply_during_lease_expiry_exposes_no_zeros_of_last_page(
             pending_data = pool.submit(READ_PATHS["sendfile"], file.fileno(), 0, 100)
             time.sleep(0.2)
         pending_call.result()
-        try:
-            data = pending_data.result()
-        except OSError as error:
-            if error.errno != errno.EIO:
-                raise
-            raise KnownBugError("WRONG63: EIO on an overloaded node") from error
-    check_result(data, b"old", is_known_bug=data.startswith(b"old\0"))
+        assert pending_data.result() == b"old"
 
 
 def test_truncation_during_lease_expiry_discards_stores(mounts: list[Path]) -> None:

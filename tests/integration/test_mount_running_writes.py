@@ -5,8 +5,7 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-from conftest import KnownBugError, check_result, wait_until
+from conftest import wait_until
 from mount_support import mount_cluster, pause_processes
 from test_mount_data_races import list_agent_processes
 from test_mount_kernel_size import get_cached_size
@@ -46,21 +45,15 @@ def test_store_after_read_of_running_overwrite_is_kept(mounts):
     assert clear_flag_after_read(mounts, reader_index=1) == b"\0"
 
 
-@pytest.mark.xfail(
-    raises=KnownBugError, reason="LOSS47: the mapping's mount does not know of the read", strict=False
-)
 def test_store_after_read_on_third_mount_is_kept(cluster, mounts):
     with mount_cluster(cluster, cluster.directory / "c") as root:
         flag = clear_flag_after_read([*mounts, root / mounts[0].name], reader_index=2)
-    check_result(flag, b"\0", is_known_bug=flag == b"\1")
+    assert flag == b"\0"
 
 
-@pytest.mark.xfail(
-    raises=KnownBugError, reason="LOSS47: the mapping's mount does not know of the read", strict=False
-)
 def test_store_after_read_on_writing_mount_is_kept(mounts):
     flag = clear_flag_after_read(mounts, reader_index=0)
-    check_result(flag, b"\0", is_known_bug=flag == b"\1")
+    assert flag == b"\0"
 
 
 def test_kernel_has_size_that_read_has_shown(mounts):

@@ -1,7 +1,6 @@
 """Two mounts that truncate one file while both have a dirty page of it."""
 import subprocess
 
-import pytest
 from mount_support import start_python
 
 TRUNCATOR = """
@@ -19,7 +18,6 @@ TRUNCATOR = """
 """
 
 
-@pytest.mark.xfail(reason="HANG29: each truncation waits for the other mount's write-back", strict=False)
 def test_truncations_beside_dirty_pages_do_not_wait_for_a_lease_expiry(mounts):
     (mounts[0] / "file").write_bytes(bytes(8192))
     processes = [
