@@ -6,9 +6,8 @@
 - **Fix.** If the file is open for reading and writing on the mount, such a read waits until the kernel has the size, and drops the pages that differ from its data. A running page read that differs is fetched again.
 - **Tests.** `test_store_after_read_of_running_overwrite_is_kept` and `test_kernel_has_size_that_read_has_shown`. The tester's two scripts lost 0 of 300 and 0 of 2,355 stores.
 - **Cost.** Such a read waits for one refresh or invalidation, and beside another writer it is compared with the mapped pages. Not measured.
-- **Still open.** A program can learn of the running write through a third client or the writer's mount, which this mount does not see
-  (`test_store_after_read_on_third_mount_is_kept` and `test_store_after_read_on_writing_mount_is_kept`, expected to fail).
-  A fix must revoke all pages before a write's data lands, and keep them revoked until it has. That would block page faults until a killed writer's session expires.
+- **Final fix.** A program could still learn of the running write through a third client or the writer's mount. [Page leases](../page-leases.md) drop the pages before the data is sent, and
+  replace the comparison above (`test_store_after_read_on_third_mount_is_kept`, `test_store_after_read_on_writing_mount_is_kept`, `tests/mount_model`).
 - **Failed attempt (ba70e09, undone).** Storage servers marked unannounced writes for 5 to 10 s, and a read of one made the writing mounts drop those pages first. The test passed.
   But a model tester showed that a mere reader then caused [LOSS8](loss8-read-into-mapping.md) in 377 of 512 rounds (`mount/read_into_mapping_beside_reader`).
   Reads also took 3 s beside a mapping's writer, whose forced write-backs renewed the mark (`mount/reader_slows_mapped_writer`), beside a limited job, or without a leader.

@@ -37,7 +37,7 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   void HandleExpiry(Task done);
   void FinishExpiry(Task done);
 
-  // The lease and the size. The rest of this group is in kernel_file.cc.
+  // The contents lease and the size.
 
   bool IsUnbounded() const { return size_.state() == SizeState::kUnbounded; }
   // Whether `size` includes every acknowledged write.

@@ -76,7 +76,7 @@ void KernelPages::Invalidate(const std::shared_ptr<PendingDrop>& drop, ByteRange
   }
 }
 
-// Before Linux 6.16, an invalidation does not wait for a write-back that has already begun.
+// On Linux 6.1 and 6.12, an invalidation does not wait for a write-back that has already begun.
 void KernelPages::HandleInvalidationEnd(const std::shared_ptr<PendingDrop>& drop) {
   if (!drop->invalidations.empty()) return;
   Task finish = lifetime_.Guard([this, weak_drop = std::weak_ptr(drop)] {
