@@ -39,8 +39,14 @@ A probe that lowers the size then locks the last page and clears its end, at any
 | Also delay remote growth and local extensions until the probes have returned, and serve pages at the old size meanwhile | A failed read at seed 16. The lowering had begun during a local extension. |
 | Also start no lowering during one | A busy loop, because a read asked for a lowering that could not start; then clean. |
 
-A real kernel then showed `SIGBUS` beside truncations on two mounts (`mount/size_changes_give_sigbus`). A truncation that waited for the probes had already made the kernel ignore their replies.
-The model has no truncation through a mount.
+A real kernel then showed `SIGBUS` beside truncations on two mounts (`mount/size_changes_give_sigbus`). The model has no truncation through a mount. It took three fixes:
+
+- A truncation that waited for the probes had already made the kernel ignore their replies, so the lowering now stops for it.
+- A probe waited for a read, the read for the lease, the lease for the other mount's truncation, and that for this mount's delayed growth. So a file with pages is lowered only under the
+  page lease, and a recall waits for the probes. A notice waits 100 ms for that lease, and is then acknowledged with a size that is too large, which no read can see.
+- A probe that had lowered the size still needed its confirmation while a truncation waited for it.
+
+A load of writes and mapped reads on three mounts then showed a lease expiry every 12 s. A local write had completed a raise whose notification waited for a read, and no probe saw a change.
 
 ## What stays, and why
 

@@ -12,4 +12,4 @@
 - **Failed attempt (ba70e09, undone).** The size grew by `FUSE_NOTIFY_STORE`, and the kernel discarded a probe's reply after the lease had ended. The script then had no signal in three runs.
   But on an overloaded machine a model tester got stalls of 40 to 77 s, and new signals, beside `ftruncate`; probably an expiry waited for the discarded replies.
 - **Narrowed by [page leases](../page-leases.md).** The size of a mapped file is lowered only under the page lease, and it does not grow until the probes have returned. The partition script then had
-  no signal in one run. A read still fails if a probe waits for it while the leases expire and the file grows; that was not observed, so the script stays listed as a race.
+  no signal in one run. A read still fails if a probe waits for it while the leases expire and the file grows; `tests/mount_model` has shown that beside a pause, and so allows one failed read in a run with lease expiries.

@@ -340,7 +340,7 @@ bool IsKernelTruncation(const KernelRequest& request, FileId file, uint64_t size
 
 // `handle` may be null.
 void SendTruncation(const KernelRequest& request, FileId file, const struct stat& values, int fields,
-              const std::shared_ptr<MountHandle>& handle) {
+                    const std::shared_ptr<MountHandle>& handle) {
   const uint64_t size = values.st_size;
   request.mount().read_cache.BeginTruncation(file);
   const std::shared_ptr<KernelFile> first_kernel = request.mount().files.FindKernelFile(file);

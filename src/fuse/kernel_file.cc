@@ -242,8 +242,7 @@ void KernelFile::Advance() {
                            (policy_.is_crowded() || !NeedsSize() || PrefersUnboundedSize());
     if ((needs_unbounded_size || is_costly) && !NeedsLease()) return GiveUpLease();
     if (needs_refresh) return Refresh();
-    if (!current_step_waiters_.empty() && !size_.IsApplied())
-      return ApplySize();
+    if (!current_step_waiters_.empty() && !size_.IsApplied()) return ApplySize();
   } else if (NeedsLease() ? !leases_.IsLeaderUnreachable() : ShouldTryLease()) {
     return has_failed_size_query_ ? CheckSizeQuery() : AcquireLease();
   } else if (NeedsSize() && !IsUnbounded()) {
@@ -407,8 +406,8 @@ void KernelFile::ApplySize() {
   size_.Apply([this, self = shared_from_this()] {
     if (!NeedsPageLeaseToLower()) return FinishStep();
     // A read that waits for the same lease needs this step to end.
-    PollUntil([](const KernelFile& file) { return !file.NeedsPageLeaseToLower() || !file.reader_.IsIdle(); }, GetTime() + kMaxLoweringWait,
-              [this, self] { size_.Apply([self] { self->FinishStep(); }); });
+    PollUntil([](const KernelFile& file) { return !file.NeedsPageLeaseToLower() || !file.reader_.IsIdle(); },
+              GetTime() + kMaxLoweringWait, [this, self] { size_.Apply([self] { self->FinishStep(); }); });
   });
 }
 
@@ -421,20 +420,24 @@ void KernelFile::WaitForProbes(Task done) {
 }
 
 void KernelFile::WaitForRunningProbes(Task done) {
-  PollUntil([](const KernelFile& file) { return !file.size_.IsClearingBytes(); }, GetTime() + kMaxProbeWait, std::move(done));
+  PollUntil([](const KernelFile& file) { return !file.size_.IsClearingBytes(); }, GetTime() + kMaxProbeWait,
+            std::move(done));
 }
 
 void KernelFile::PollUntil(bool (*is_ready)(const KernelFile&), TimePoint deadline, Task done) {
   if (is_ready(*this) || GetTime() >= deadline) return done();
-  context_.executor.ScheduleAfter(kProbePollInterval, [self = shared_from_this(), is_ready, deadline, done = std::move(done)]() mutable {
-    self->PollUntil(is_ready, deadline, std::move(done));
-  });
+  context_.executor.ScheduleAfter(
+      kProbePollInterval, [self = shared_from_this(), is_ready, deadline, done = std::move(done)]() mutable {
+        self->PollUntil(is_ready, deadline, std::move(done));
+      });
 }
 
-// A write that may extend the file changes all pages past its offset. A running probe may have lowered the size
-// already, and wait for a read that needs the confirmation.
+// A write that may extend the file changes all pages past its offset. A running probe may have lowered the
+// size already, and wait for a read that needs the confirmation.
 bool KernelFile::MayLowerSize() const {
-  return IsExact() && (!is_refreshing_ || is_growth_delayed_) && !is_copying_ && (!AreRepliesIgnored() || HasRunningProbe()) && !NeedsPageLeaseToLower() && !IsChanging({UINT64_MAX - 1, UINT64_MAX}) && reader_.AreLastReadsFetched();
+  return IsExact() && (!is_refreshing_ || is_growth_delayed_) && !is_copying_ &&
+         (!AreRepliesIgnored() || HasRunningProbe()) && !NeedsPageLeaseToLower() &&
+         !IsChanging({UINT64_MAX - 1, UINT64_MAX}) && reader_.AreLastReadsFetched();
 }
 
 std::vector<uint32_t> KernelFile::ListDescriptorThreads() const {

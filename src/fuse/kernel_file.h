@@ -57,7 +57,8 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   // Runs `done` once IsExact holds or `options` is cancelled, or no client can change the file because
   // the cluster has no leader. `thread_id` waits for a reply meanwhile.
   void WaitUntilExact(uint32_t thread_id, const CallOptions& options, Task done);
-  // Runs `done` when a local call may change the size, because no probe will clear the bytes past its size any more.
+  // Runs `done` when a local call may change the size, because no probe will clear the bytes past its size
+  // any more.
   void WaitForProbes(Task done);
   // Gives the lease up unless something needs it, and then runs `done`.
   void RequestUnboundedSize(Task done);
@@ -181,7 +182,8 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   void ApplySize();
   // Runs `done` once `is_ready` returns true, or at `deadline`.
   void PollUntil(bool (*is_ready)(const KernelFile&), TimePoint deadline, Task done);
-  // Runs `done` once no probe will clear bytes any more. After a timeout, the reads that one could damage fail.
+  // Runs `done` once no probe will clear bytes any more. After a timeout, the reads that one could damage
+  // fail.
   void WaitForRunningProbes(Task done);
   void RefreshAndThen(Task done);
   void RunExactWaiters();
@@ -192,7 +194,8 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   void ScheduleProgress();
   void MakeProgress();
   bool HasPageLease() const;
-  // Whether a probe must wait for the page lease, because a read that blocks it could otherwise wait for long.
+  // Whether a probe must wait for the page lease, because a read that blocks it could otherwise wait for
+  // long.
   bool NeedsPageLeaseToLower() const;
   void RequestPageLease();
   void ScheduleLeaseUse(Duration delay);
@@ -251,7 +254,7 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   std::list<ByteRange> changed_pages_;  // Of the running writes.
   std::multiset<uint64_t> write_ends_;
   uint32_t delayed_change_count_ = 0;  // Of the calls in WaitForProbes.
-  uint64_t written_end_ = 0;       // Of the writes that have ended during a size query.
+  uint64_t written_end_ = 0;           // Of the writes that have ended during a size query.
   uint64_t own_change_count_ = 0;  // Of those that a running size query may miss and `written_end_` lacks.
   uint64_t event_count_ = 0;
   uint64_t query_count_ = 0;  // Of the queried sizes that have replaced `size`.

@@ -55,7 +55,9 @@ void KernelFile::RequestPageLease() {
       !std::exchange(is_use_scheduled_, true)) {
     ScheduleLeaseUse(kMinPageUseTime);
   }
-  if ((reader_.IsIdle() && !NeedsPageLeaseToLower()) || !IsExact() || IsTruncating() || HasPageLease() || !page_lease_.MayRequest()) return;
+  if ((reader_.IsIdle() && !NeedsPageLeaseToLower()) || !IsExact() || IsTruncating() || HasPageLease() ||
+      !page_lease_.MayRequest())
+    return;
   const std::shared_ptr<MountHandle> mappable = FindMappableHandle();
   const std::shared_ptr<FileHandle> file = (mappable ? mappable : handles_.back())->file;
   file->AcquirePageLease(mappable != nullptr, [this, self = shared_from_this(), file,
@@ -96,7 +98,9 @@ void KernelFile::HandleRecall(NoticeCallback done) {
     });
   };
   if (!HasPageLease()) return page_lease_.HandleRecall(std::move(drop_pages));
-  WaitForRunningProbes([this, drop_pages = std::move(drop_pages)]() mutable { page_lease_.HandleRecall(std::move(drop_pages)); });
+  WaitForRunningProbes([this, drop_pages = std::move(drop_pages)]() mutable {
+    page_lease_.HandleRecall(std::move(drop_pages));
+  });
 }
 
 void KernelFile::OutdatePages() {

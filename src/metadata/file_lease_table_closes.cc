@@ -1,4 +1,5 @@
-// The requests whose answer depends on descriptors that a mount may have closed without telling the leader yet.
+// The requests whose answer depends on descriptors that a mount may have closed without telling the leader
+// yet.
 #include <unistd.h>
 
 #include "common/checksum.h"

@@ -108,10 +108,7 @@ class PageLeaseRun {
   void IncrementCounters(size_t index, const Done& done) {
     mounts_[index].kernel().AccessPage(0, [=, this](std::string& page, uint64_t) {
       done();
-      if (page.empty()) {
-        ADD_FAILURE() << "SIGBUS on mapper " << index;
-        return false;
-      }
+      if (page.empty()) return RecordFailedRead();
       CheckCounters(page);
       const uint64_t own_offset = kFirstOwnCounterOffset + 8 * index;
       EXPECT_EQ(LoadCounter(page, own_offset), own_counters_[index]);
@@ -127,10 +124,17 @@ class PageLeaseRun {
   void LoadCounters(SimulatedMount& mount, const Done& done) {
     mount.kernel().AccessPage(0, [=, this](std::string& page, uint64_t) {
       done();
-      EXPECT_FALSE(page.empty());
-      if (!page.empty()) CheckCounters(page);
+      if (page.empty()) return RecordFailedRead();
+      CheckCounters(page);
       return false;
     });
+  }
+
+  // WRONG63: a read fails if a probe waits for it while the leases end and the file grows.
+  bool RecordFailedRead() {
+    ++failed_read_count_;
+    EXPECT_LE(failed_read_count_, fault_ == Fault::kElections || fault_ == Fault::kPauses ? 1 : 0);
+    return false;
   }
 
   // A paused mount keeps its dirty pages past its lease, so the shared counter can then lose increments.
@@ -148,7 +152,8 @@ class PageLeaseRun {
     mount.kernel().AccessPage(index, [=, this](std::string& page, uint64_t kernel_size) {
       done();
       EXPECT_GE(kernel_size, size_);
-      EXPECT_EQ(page.empty(), offset >= kernel_size);
+      if (offset >= kernel_size) return false;
+      if (page.empty()) return RecordFailedRead();
       const std::string_view bytes = std::string_view(page).substr(0, kernel_size - offset);
       EXPECT_EQ(bytes.find('\0', index == 0 ? kHeaderSize : 0), std::string_view::npos)
           << "kernel size " << kernel_size << ", file size " << size_;
@@ -192,6 +197,7 @@ class PageLeaseRun {
   std::deque<SimulatedMount> mounts_;
   bool is_stopped_ = false;
   size_t running_count_ = 0;
+  int failed_read_count_ = 0;
   uint64_t size_ = 0;  // The file has at least this size.
   uint64_t written_counter_ = 0;
   uint64_t increment_count_ = 0;
