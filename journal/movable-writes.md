@@ -78,6 +78,18 @@ The first plan stored a frozen set in each object and logged three steps that a 
 | The reserve of a full disk for any write near stored data | `ENOSPC` at 63% full | Only for stripe units that hold data |
 | Ask only the overloaded disk for its growing objects | By calculation, a rank with 1 MiB units reaches each of 1,536 disks once in 23 s | After a first finding, other disks are asked too |
 
+## Small files on servers that are short of CPU
+
+`checkpoint-small-files` on 6 cores of a loaded machine made 1,856 and 3,288 moves in 25 s. In the worse run the 700 files moved about five times each, with some 12 seals a move, beside 5,509 requests.
+We logged each decision. Late completions had spread the disks' learned rates from 43 to 89 MB/s (5th to 95th percentile), so the desired shares were noise, and slow writes kept each file open for longer than the 0.6 s
+after which a segment may move. The leader then moved a file of 5 MiB as if it had a whole segment left to write.
+
+The moves do not feed themselves. With moves disabled, the rates spread as widely and overloads were found throughout. And on a still busier machine, a run with 17 moves was as slow as one with 3,384 (67 and 78 MiB/s).
+Our first guess, that the overloaded disks were in fact idle, was wrong too: they reported 96% busy.
+
+A move for load now needs a file that has reached 1 MiB for each seal, since the best guess for the rest of a file is its size so far. That left 17 and 2,118 moves in two runs. In the second, six disks were wrongly listed as slow, and every segment left each of them.
+A small file still leaves such a disk, but seals only that disk's groups. The false listing under a lack of CPU remains. A budget of seals was rejected, because noise would use up what a real overload needs.
+
 ## Drifting ranks
 
 `narrow-stream` had writes of 2.3 s, and we suspected the holes that drifting ranks leave, which moves keep in place. The drift itself came from the order

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <random>
+#include <set>
 
 #include "metadata/inodes.h"
 
@@ -36,6 +37,8 @@ constexpr Duration kPausePerReviewedEntry = 4us;
 constexpr Duration kMaxReviewBurst = 10s;
 // An object with this much of its share of the segment is left alone.
 constexpr double kMaxFilledFraction = 0.8;
+// A seal costs about as much as a small write, so a move for load needs this much unwritten data for each.
+constexpr uint64_t kMinBytesPerSeal = kMiB;
 
 // Writes to the other sealed objects of the segment wait for this long if one object does not answer.
 constexpr Duration kSealTimeout = 500ms;
@@ -72,6 +75,22 @@ bool IsNearlyComplete(const GrowingObject& growing, const Inode& inode, const Se
   if (!layout.moves.empty() || share == group_shares.end()) return false;
   const ByteRange range = GetSegmentRange(layout.index, inode.segment_size);
   return growing.data_bytes >= kMaxFilledFraction * share->second * (range.end - range.begin);
+}
+
+// The leader does not know where a file will end, and expects it to grow by as much as it has so far.
+bool IsWorthItsSeals(const MovePlan& plan, const GrowingObject& growing, const Inode& inode) {
+  return std::max({growing.write_end, inode.attributes.size, inode.charged_bytes}) >=
+         kMinBytesPerSeal * plan.sealed_groups.size();
+}
+
+// Seals only the groups with a member among `disks`, and leaves the other shares as they are.
+std::optional<MovePlan> PlanMinimalMove(MoveProblem problem, const std::set<DiskId>& disks) {
+  std::erase_if(problem.group_shares, [&](const auto& entry) {
+    return std::ranges::none_of(problem.map.groups[entry.first.value].members,
+                                [&](const GroupMember& member) { return disks.contains(member.disk); });
+  });
+  problem.is_narrow = true;
+  return PlanMove(problem);
 }
 
 }  // namespace
@@ -270,13 +289,16 @@ void SegmentMover::ReviewSegment(const GrowingObject& growing) {
   cluster_.RecordWriter(growing.job, inode->policy);
   std::map<DiskId, TimePoint> earlier_times = std::exchange(state.overload_times, {});
   bool is_due = false;
+  std::set<DiskId> unusable_disks;
   for (const Overload& overload : FindOverloads(problem)) {
     const TimePoint time = earlier_times.try_emplace(overload.disk, now).first->second;
     state.overload_times[overload.disk] = time;
     search_end_time_ = now + kSearchTime;
+    if (overload.is_disk_unusable) unusable_disks.insert(overload.disk);
     is_due |= now - time >= overload.min_age * (1 << std::min(layout->moves.size(), kMaxDoublingCount));
   }
   std::optional<MovePlan> plan = is_due ? PlanSegmentMove(problem, *inode, *layout) : std::nullopt;
+  if (plan && !IsWorthItsSeals(*plan, growing, *inode)) plan = PlanMinimalMove(problem, unusable_disks);
   if (!plan || !HasRoomForMove(*layout, *plan)) return ChargeReview(*layout);
   StartMove(key, std::move(*plan), /*is_exact=*/false);
 }

@@ -187,6 +187,7 @@ struct GrowingObject {
   ObjectId object;
   JobId job;
   uint64_t data_bytes = 0;
+  uint64_t write_end = 0;  // The highest file offset that a sampled write has reached.
 };
 
 struct ListGrowingObjectsReply {

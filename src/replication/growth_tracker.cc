@@ -35,6 +35,7 @@ void GrowthTracker::RecordWrite(Store& store, const WriteRequest& request, uint6
   entry.sample_time = now;
   if (!HasUnwrittenBytes(store, object, request.offset, length)) return;
   entry.job = request.tag.job;
+  entry.write_end = std::max(entry.write_end, request.offset + length);
   entry.growth_time = now;
 }
 
@@ -43,7 +44,7 @@ std::vector<GrowingObject> GrowthTracker::ListObjects(const Store& store, TimePo
   for (const auto& [object, entry] : entries_) {
     if (entry.growth_time <= now - kRetentionTime) continue;
     const std::optional<ObjectSummary> summary = store.FindObject(object);
-    objects.push_back({object, entry.job, summary ? summary->data_bytes : 0});
+    objects.push_back({object, entry.job, summary ? summary->data_bytes : 0, entry.write_end});
   }
   return objects;
 }

@@ -18,6 +18,7 @@ class GrowthTracker {
  private:
   struct Entry {
     JobId job;
+    uint64_t write_end = 0;
     TimePoint sample_time;
     TimePoint growth_time = TimePoint::min();
   };

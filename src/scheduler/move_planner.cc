@@ -249,12 +249,13 @@ std::vector<Overload> FindOverloads(const MoveProblem& problem) {
     if (share <= kMaxShareRatio * desired_share) continue;
     const PlacementDisk& status = GetStatus(problem, disk.id);
     if (!median_backlog_s) median_backlog_s = ComputeMedianBacklog(problem, shares);
+    const bool is_unusable = status.IsFull() || !disk.IsPlaceable() || disk.is_slow;
     const std::optional<Duration> min_age =
-        status.IsFull() || !disk.IsPlaceable() || disk.is_slow
+        is_unusable
             ? Duration{}
             : ChooseMinAge(GetJobLoad(problem, disk.id), *median_backlog_s,
                            share / std::max(desired_share, 1e-9));
-    if (min_age) overloads.push_back({disk.id, *min_age});
+    if (min_age) overloads.push_back({disk.id, *min_age, is_unusable});
   }
   return overloads;
 }

@@ -51,6 +51,7 @@ struct Overload {
   DiskId disk;
   // How long it must last before a move, because a weak sign may be noise in the load reports.
   Duration min_age{};
+  bool is_disk_unusable = false;  // It is full, draining or slow.
 };
 
 // A segment overloads a disk that is full, draining or slow, and one on which the job's writes queue and

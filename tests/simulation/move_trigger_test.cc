@@ -28,9 +28,9 @@ class MoveTriggerTest : public testing::Test {
     steady_disk_count_ = MeasureCheckpoint(3s);
   }
 
-  std::shared_ptr<FileHandle> Create(const std::string& job, const LayoutPolicy& policy) {
+  std::shared_ptr<FileHandle> Create(const std::string& job, const LayoutPolicy& policy, const std::string& suffix = "") {
     const OpenRequest request{.context = {.job = job},
-                              .path = {.path = job},
+                              .path = {.path = job + suffix},
                               .is_writable = true,
                               .create = true,
                               .policy = policy};
@@ -39,11 +39,12 @@ class MoveTriggerTest : public testing::Test {
         .value();
   }
 
-  void WriteFrom(FileHandle& file, uint64_t offset, uint64_t& byte_count) {
-    file.Write(offset, zeros_, {}, [this, &file, offset, &byte_count](const Result<void>& written) {
+  void WriteFrom(FileHandle& file, uint64_t offset, uint64_t& byte_count, uint64_t end = kMaxFileSize) {
+    if (!is_writing_ || offset >= end) return;
+    file.Write(offset, zeros_, {}, [this, &file, offset, &byte_count, end](const Result<void>& written) {
       ASSERT_OK(written);
       byte_count += zeros_.size();
-      WriteFrom(file, offset + zeros_.size(), byte_count);
+      WriteFrom(file, offset + zeros_.size(), byte_count, end);
     });
   }
 
@@ -52,6 +53,16 @@ class MoveTriggerTest : public testing::Test {
     checkpoint_bytes_ = 0;
     executor_.RunFor(duration);
     return 2.0 * checkpoint_bytes_ / kDiskBytesPerSecond / ConvertToSeconds(duration);
+  }
+
+  // Replaces the checkpoint by one with a small file for each rank.
+  void StartSmallFiles() {
+  is_writing_ = false;
+  for (int rank = 0; rank < 256; ++rank) small_files_.push_back(Create("ocean", {}, std::to_string(rank)));
+  executor_.RunFor(3s);
+  is_writing_ = true;
+  for (const auto& file : small_files_) WriteFrom(*file, kMiB, checkpoint_bytes_, /*end=*/2 * kMiB - kMinStripeUnit);
+  executor_.RunFor(100ms);
   }
 
   uint64_t GetMoveCount() {
@@ -68,6 +79,8 @@ class MoveTriggerTest : public testing::Test {
   std::shared_ptr<FileHandle> checkpoint_;
   std::shared_ptr<FileHandle> narrow_file_;
   const std::vector<char> zeros_ = std::vector<char>(kMinStripeUnit);
+  std::vector<std::shared_ptr<FileHandle>> small_files_;
+  bool is_writing_ = true;
   uint64_t checkpoint_bytes_ = 0;
   uint64_t narrow_bytes_ = 0;
   double steady_disk_count_ = 0;
@@ -84,6 +97,20 @@ TEST_F(MoveTriggerTest, SegmentsLeaveASlowDiskWithinASecond) {
   EXPECT_GE(GetMoveCount(), kRankCount);
   executor_.RunFor(1s);
   EXPECT_GT(MeasureCheckpoint(1s), 0.6 * steady_disk_count_);  // A fixed layout gives a sixth.
+}
+
+TEST_F(MoveTriggerTest, SmallFilesAreNotWorthAMove) {
+  StartSmallFiles();
+  cluster_.SetSlowFactor({5}, 2);  // Too little for the disk to be listed as slow.
+  executor_.RunFor(5s);
+  EXPECT_EQ(GetMoveCount(), 0);
+}
+
+TEST_F(MoveTriggerTest, SmallFilesLeaveASlowDisk) {
+  StartSmallFiles();
+  cluster_.SetSlowFactor({5}, 6);
+  executor_.RunFor(3s);
+  EXPECT_GT(GetMoveCount(), 0);
 }
 
 TEST_F(MoveTriggerTest, SegmentsLeaveServersThatAreOwedToANarrowJob) {
