@@ -52,7 +52,7 @@ struct WriteCondition {
 // A write at what was just the end of the file, which may have been meant as an append.
 struct PossibleAppend {
   WriteExtent extent;
-  // It then fails unless the file still ends at its offset, and waits for the append lock without a timeout.
+  // It then fails unless the file still ends at its offset, and waits for a metadata leader.
   bool is_probable = false;
   bool is_file_shared = true;  // Another client may have the file open for writing.
 };

@@ -62,6 +62,11 @@ void LayoutCache::EvictLayouts(uint32_t recent_index) {
   }
 }
 
+uint32_t LayoutCache::GetStripeUnit(uint64_t offset) const {
+  const StripeMap* map = FindLayout(GetSegmentIndex(offset, segment_size_));
+  return map == nullptr ? kMinStripeUnit : map->layout().stripe_unit;
+}
+
 void LayoutCache::ObserveGeneration(uint64_t generation) {
   if (generation <= generation_) return;
   generation_ = generation;

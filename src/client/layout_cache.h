@@ -30,6 +30,8 @@ class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
   uint64_t generation() const { return generation_; }
   // The pointer is valid until the next change to the cache.
   const StripeMap* FindLayout(uint32_t index) const;
+  // Returns kMinStripeUnit if the layout at `offset` is not cached.
+  uint32_t GetStripeUnit(uint64_t offset) const;
 
   // Those of the view that supplied the cached layouts.
   const std::vector<GenerationRange>& lost_generations() const { return lost_generations_; }

@@ -217,30 +217,156 @@ TEST_F(LockingTest, PossibleAppendCompletesOverAConcurrentWrite) {
   EXPECT_TRUE(Read(*other, kMiB - 10, kMiB) == record);
 }
 
-TEST_F(LockingTest, PossibleAppendThatLosesItsLockDoesNotOverwriteLaterAppend) {
-  const auto writer = Open(first);
+TEST_F(LockingTest, PossibleAppendThatLosesItsLockOrSessionIsCompleted) {
+  for (const Duration outage : {0s, 60s}) {
+    const std::string path = std::to_string(outage.count());
+    const auto writer = Open(first, path);
+    const auto other = Open(second, path);
+    ASSERT_OK(Write(*other, kMiB - 11, "x"));
+    const std::string record = GenerateBytes(100);
+    is_stalled = false;
+    stalled_offset.reset();
+    StartStalledPossibleAppend(*writer, {.extent = {kMiB - 10, record}}, /*write_count=*/1);
+    isolated_hosts = {"first"};
+    executor.RunFor(outage);
+    EXPECT_EQ(Append(*other, "next").value_or(0), kMiB + 90);
+    EXPECT_OK(FinishStalledAppend());
+    EXPECT_TRUE(Read(*other, kMiB - 10, kMiB) == record + "next");
+  }
+}
+
+TEST_F(LockingTest, PossibleAppendWaitsForTheLockWhileTheLeaderAnswers) {
+  const auto appender = Open(first);
   const auto other = Open(second);
   ASSERT_OK(Write(*other, kMiB - 11, "x"));
   const std::string record = GenerateBytes(100);
-  StartStalledPossibleAppend(*writer, {.extent = {kMiB - 10, record}}, /*write_count=*/1);
+  StartStalledAppend(*appender, record, /*write_count=*/1);
+  executor.ScheduleAfter(3s, [this] { drop_message = nullptr; });
+  // Its offset is the present size, which is the end of the other append's head.
+  const std::string data = GenerateBytes(2 * kMiB, /*seed=*/2);
+  EXPECT_ERROR(Wait<void>([&](auto done) {
+                 other->WritePossibleAppend({.extent = {kMiB, data}}, {}, std::move(done));
+               }),
+               ErrorCode::kAlreadyExists);
+  EXPECT_OK(FinishStalledAppend());
+  EXPECT_TRUE(Read(*other, kMiB - 10, 4 * kMiB) == record);
+}
+
+TEST_F(LockingTest, PossibleAppendDoesNotStartInsideAnAppendThatHasLostItsLock) {
+  const auto appender = Open(first);
+  const auto other = Open(second);
+  ASSERT_OK(Write(*other, kMiB - 11, "x"));
+  const std::string record = GenerateBytes(100);
+  StartStalledAppend(*appender, record, /*write_count=*/0);
   isolated_hosts = {"first"};
-  const Result<uint64_t> offset = Append(*other, "next");
-  ASSERT_OK(offset);
-  EXPECT_ERROR(FinishStalledAppend(), ErrorCode::kOutcomeUnknown);
-  EXPECT_EQ(Read(*other, *offset, 4), "next");
+  EXPECT_ERROR(
+      Wait<void>([&](auto done) {
+        other->WritePossibleAppend({.extent = {kMiB - 10, std::string_view("next")}}, {}, std::move(done));
+      }),
+      ErrorCode::kAlreadyExists);
+  EXPECT_EQ(FinishStalledAppend().value_or(0), kMiB - 10);
 }
 
 // LOSS50, expected to fail.
-TEST_F(LockingTest, KnownIssuePossibleAppendOfAnExpiredSessionIsTorn) {
+TEST_F(LockingTest, KnownIssuePossibleAppendWithoutALeaderIsTorn) {
   const auto writer = Open(first);
   const auto other = Open(second);
-  ASSERT_OK(Write(*other, kMiB - 11, "x"));
+  ASSERT_OK(Write(*writer, kMiB, "x"));  // Allocates the next segment.
+  ASSERT_OK(Truncate(*writer, kMiB + kMinStripeUnit - 10));
+  ASSERT_OK(Write(*writer, kMiB, "x"));
   const std::string record = GenerateBytes(100);
-  StartStalledPossibleAppend(*writer, {.extent = {kMiB - 10, record}}, /*write_count=*/1);
-  isolated_hosts = {"first"};
-  ASSERT_OK(Append(*other, "next"));
+  isolated_hosts = {"metadata"};
+  StartStalledPossibleAppend(*writer, {.extent = {kMiB + kMinStripeUnit - 10, record}}, /*write_count=*/1);
+  executor.RunFor(2s);
+  isolated_hosts = {};
+  const Result<uint64_t> offset = Append(*other, "next");
+  ASSERT_OK(offset);
   const bool is_complete = FinishStalledAppend().has_value();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete), "is_complete");
+  EXPECT_EQ(Read(*other, *offset, 4), "next");
+}
+
+TEST_F(LockingTest, SilentAppenderDelaysOthersByLessThanThreeSeconds) {
+  // It falls silent before its size query, its reservation, its head and its tail.
+  const std::vector<std::pair<MessageType, int>> lost_messages = {{DataEndRequest::kType, 1},
+                                                                  {ReserveAppendRequest::kType, 1},
+                                                                  {WriteRequest::kType, 1},
+                                                                  {WriteRequest::kType, 2}};
+  const std::string record = GenerateBytes(2 * kMiB);
+  for (const auto& [type, number] : lost_messages) {
+    const std::string path = fmt::format("{}-{}", type, number);
+    const auto appender = Open(first, path);
+    const auto other = Open(second, path);
+    drop_message = [this, type = type, count = number](const Envelope& envelope) mutable {
+      return envelope.source == "first" && envelope.type == type && --count == 0 &&
+             isolated_hosts.insert("first").second;
+    };
+    stalled_offset.reset();
+    appender->Append(record, {kNoTimeout},
+                     [this](Result<uint64_t> offset) { stalled_offset = std::move(offset); });
+    ASSERT_TRUE(executor.RunUntil([this] { return !isolated_hosts.empty(); }));
+    EXPECT_OK(Append(*other, "next", {.timeout = 3s}));
+    EXPECT_OK(FinishStalledAppend());
+    EXPECT_TRUE(Read(*other, 0, 8 * kMiB) ==
+                (type == WriteRequest::kType ? record + "next" : "next" + record));
+  }
+}
+
+TEST_F(LockingTest, AppendDoesNotUseASizeFromAfterTheLossOfItsLock) {
+  const auto slow = Open(first);
+  const auto other = Open(second);
+  ASSERT_OK(Write(*other, kMiB - 11, "x"));
+  bool is_tail_held = true;
+  drop_message = [&](const Envelope& envelope) {
+    if (envelope.source == "first" && envelope.type == ReserveAppendRequest::kType) return !is_stalled;
+    if (envelope.source == "first" && envelope.type == DataEndRequest::kType) return !is_stalled;
+    return false;
+  };
+  second.transport.interceptor = [&](const Address&, const Message& request, Callback<Message>& done) {
+    if (request.type != WriteRequest::kType || Decode<WriteRequest>(request.body)->offset != kMiB ||
+        !is_tail_held)
+      return false;
+    is_stalled = true;
+    executor.Post(
+        [done = std::move(done)]() mutable { done(MakeError(ErrorCode::kUnavailable, "delayed")); });
+    return true;
+  };
+  slow->Append(std::string_view("slow"), {},
+               [this](Result<uint64_t> offset) { stalled_offset = std::move(offset); });
+  executor.RunFor(100ms);
+  executor.ScheduleAfter(6s, [&] { is_tail_held = false; });
+  const std::string record = GenerateBytes(100);
+  EXPECT_EQ(Append(*other, record).value_or(0), kMiB - 10);
+  EXPECT_OK(FinishStalledAppend());
+  EXPECT_TRUE(Read(*other, kMiB - 10, kMiB) == record + "slow");
+  second.transport.interceptor = nullptr;
+}
+
+// If both lost their locks, the first could take the head of a range that the file already covers.
+TEST_F(LockingTest, TwoStalledAppendsLeaveNoGap) {
+  TestClient third(*this, "third");
+  const auto small = Open(first);
+  const auto large = Open(second);
+  const auto last = Open(third);
+  ASSERT_OK(Write(*last, kMiB - 11, "x"));
+  std::set<std::string_view> stalled_hosts = {"first", "second"};
+  drop_message = [&](const Envelope& envelope) {
+    return envelope.type == WriteRequest::kType && stalled_hosts.contains(envelope.source);
+  };
+  const std::string record = GenerateBytes(100);
+  const auto expect_success = [](const Result<uint64_t>& offset) { EXPECT_OK(offset); };
+  small->Append(std::string_view("small"), {kNoTimeout}, expect_success);
+  executor.RunFor(1s);
+  large->Append(record, {kNoTimeout}, expect_success);
+  executor.RunFor(10s);
+  last->Append(std::string_view("last"), {kNoTimeout}, expect_success);
+  executor.RunFor(10s);
+  stalled_hosts.erase("first");
+  ASSERT_OK(Close(*small));
+  drop_message = nullptr;
+  ASSERT_OK(Close(*large));
+  ASSERT_OK(Close(*last));
+  EXPECT_EQ(GetSize(third), kMiB - 10 + record.size() + std::string_view("smalllast").size());
 }
 
 TEST_F(LockingTest, ProbableAppendWritesNothingAfterATruncation) {
@@ -328,6 +454,7 @@ TEST_F(LockingTest, PartlyWrittenAppendKeepsItsRangeAfterItsSessionExpires) {
   const std::string record = GenerateBytes(100);
   StartStalledAppend(*appender, record, /*write_count=*/1);
   isolated_hosts = {"first"};
+  executor.RunFor(2 * kSessionTimeout);
   EXPECT_EQ(Append(*other, "next").value_or(0), kMiB + 90);
   EXPECT_EQ(FinishStalledAppend().value_or(1), kMiB - 10);
   EXPECT_TRUE(Read(*other, kMiB - 10, 200) == record + "next");
@@ -343,6 +470,7 @@ TEST_F(LockingTest, PartlyWrittenAppendIsCompletedAfterItsHandleLosesALock) {
   const std::string record = GenerateBytes(100);
   StartStalledAppend(*appender, record, /*write_count=*/1);
   isolated_hosts = {"first"};
+  executor.RunFor(2 * kSessionTimeout);
   EXPECT_EQ(Append(*other, "next").value_or(0), kMiB + 90);
   ASSERT_OK(SetLock(*Open(second), kExclusiveLock, /*wait=*/false));
   EXPECT_ERROR(FinishStalledAppend(), ErrorCode::kIoError);
@@ -367,17 +495,16 @@ TEST_F(LockingTest, AppenderWithoutStorageServersLetsOthersAppend) {
   }
 }
 
-// HANG13, expected to fail.
-TEST_F(LockingTest, KnownIssueAppenderWithoutStorageServersKeepsTheLockInAReservedRange) {
+TEST_F(LockingTest, AppenderWithoutStorageServersLetsOthersAppendAfterItsReservedRange) {
   const auto appender = Open(first);
   const auto other = Open(second);
   ASSERT_OK(Write(*other, kMiB - 11, "x"));
   const std::string record = GenerateBytes(100);
   StartStalledAppend(*appender, record, /*write_count=*/1);
-  const bool has_appended = Append(*other, "next", {.timeout = 1min}).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_appended), "has_appended");
+  EXPECT_EQ(Append(*other, "next", {.timeout = 10s}).value_or(0), kMiB + 90);
   EXPECT_EQ(FinishStalledAppend().value_or(1), kMiB - 10);
   EXPECT_OK(Append(*other, "last"));
+  EXPECT_TRUE(Read(*other, kMiB - 10, kMiB) == record + "nextlast");
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "client/access_pattern.h"
 #include "client/access_recorder.h"
+#include "client/appending.h"
 #include "client/locking.h"
 #include "client/transfer.h"
 
@@ -182,11 +183,9 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     if (!checked) return context_.PostResult(std::move(done), ForwardError(checked));
     RunPreparedWrite(/*end=*/UINT64_MAX, options, std::move(done),
                      [this, data, prefix = std::move(prefix)](const Deadline& deadline, auto tracked) {
-                       // The append may outlast its callback, and a Close must still wait for it.
-                       const uint64_t sequence = operations_.Allocate();
                        StartAppend(access_, data, prefix, deadline,
                                    TrackWrite(/*is_write_back=*/false, deadline, std::move(tracked)),
-                                   [self = shared_from_this(), sequence] { self->EndOperation(sequence); });
+                                   TrackAppendLock());
                      });
   }
 
@@ -197,14 +196,12 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     Result<void> checked = CheckWriteAccess();
     if (checked) checked = CheckWriteRange(*access_.file, offset, length);
     if (!checked) return context_.PostResult(std::move(done), checked);
-    RunPreparedWrite(
-        offset + length, options, std::move(done), [this, write](const Deadline& deadline, auto tracked) {
-          // A Close must wait for the release of the append lock.
-          const uint64_t sequence = operations_.Allocate();
-          StartPossibleAppend(access_, write, deadline,
-                              TrackWrite(/*is_write_back=*/false, deadline, std::move(tracked)),
-                              [self = shared_from_this(), sequence] { self->EndOperation(sequence); });
-        });
+    RunPreparedWrite(offset + length, options, std::move(done),
+                     [this, write](const Deadline& deadline, auto tracked) {
+                       StartPossibleAppend(access_, write, deadline,
+                                           TrackWrite(/*is_write_back=*/false, deadline, std::move(tracked)),
+                                           TrackAppendLock());
+                     });
     PrefetchLayouts(offset, write_pattern_.RecordAccess(offset, length), length);
   }
 
@@ -272,7 +269,24 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
             SendTruncation(std::move(request), deadline, std::move(done));
           });
     };
-    access_.handle->CallWithHandle(std::move(request), deadline, std::move(finish));
+    access_.handle->CallWithHandle(
+        request, deadline,
+        [this, request, deadline, finish = std::move(finish)](Result<TruncateReply> reply) mutable {
+          if (reply || !request.grow_only || reply.error().code != ErrorCode::kWouldBlock)
+            return finish(std::move(reply));
+          // The extension may write a byte.
+          WaitForAccessBefore(deadline, [this, request, deadline,
+                                         finish = std::move(finish)](const Result<void>& granted) mutable {
+            if (!granted) return finish(ForwardError(granted));
+            StartExtension(access_, request, deadline, std::move(finish), TrackAppendLock());
+          })({});
+        });
+  }
+
+  // A Close waits for the returned task, because an append lock and its writes outlast their caller's
+  // callback.
+  Task TrackAppendLock() {
+    return [self = shared_from_this(), sequence = operations_.Allocate()] { self->EndOperation(sequence); };
   }
 
   void Sync(const CallOptions& options, Callback<void> done) override {

@@ -29,27 +29,45 @@ void SettledSize::Advance(const HandleAccess& access, uint64_t size, const Deadl
     waiters_.push_back(
         context_.deadlines.Guard(deadline, false, "waiting for the writes in flight", std::move(done)));
     if (std::exchange(is_running_, true)) return;
-    DrainWrites({access.handle->caller(), access.handle->file(), /*ticket=*/0, access.handle->capability()},
-                snapshot->generation, snapshot->attributes.size);
+    DrainWrites({{access.handle->caller(), access.handle->file(), /*ticket=*/0, access.handle->capability()},
+                 snapshot->generation,
+                 snapshot->attributes.size});
   };
   access.file->sizes->Query(*access.handle, deadline, std::move(finish));
 }
 
-void SettledSize::DrainWrites(const DrainWritesRequest& request, uint64_t generation, uint64_t size) {
+void SettledSize::DrainWrites(Attempt attempt) {
+  context_.metadata.Call(attempt.request, {},
+                         [this, self = shared_from_this(), attempt](Result<DrainWritesReply> reply) mutable {
+                           if (reply) {
+                             attempt.request.ticket = reply->ticket;
+                             return reply->ticket != 0 ? DrainWrites(std::move(attempt))
+                                                       : SettleAppends(std::move(attempt));
+                           }
+                           if (reply.error().code != ErrorCode::kWouldBlock)
+                             return EndAttempt(ForwardError(reply));
+                           DrainWrites(std::move(attempt));
+                           RunWaiters({});
+                         });
+}
+
+void SettledSize::SettleAppends(Attempt attempt) {
+  const DrainWritesRequest& drain = attempt.request;
   context_.metadata.Call(
-      request, {},
-      [this, self = shared_from_this(), request, generation, size](Result<DrainWritesReply> reply) {
-        if (reply && reply->ticket != 0)
-          return DrainWrites({request.context, request.file, reply->ticket, request.capability}, generation,
-                             size);
-        if (!reply && reply.error().code == ErrorCode::kWouldBlock) {
-          DrainWrites(request, generation, size);
-          return RunWaiters({});
-        }
-        if (reply) Record(generation, size);
-        is_running_ = false;
-        RunWaiters(reply ? Result<void>() : ForwardError(reply));
+      SettleAppendsRequest{drain.context, drain.file, drain.capability}, {},
+      [this, self = shared_from_this(), attempt](Result<SettleAppendsReply> reply) mutable {
+        if (!reply) return EndAttempt(ForwardError(reply));
+        const uint64_t digest = reply->resumption_digest;
+        if (digest != 0 && std::exchange(attempt.resumption_digest, digest) != digest)
+          return DrainWrites(std::move(attempt));
+        Record(attempt.generation, attempt.size);
+        EndAttempt({});
       });
+}
+
+void SettledSize::EndAttempt(const Result<void>& result) {
+  is_running_ = false;
+  RunWaiters(result);
 }
 
 void SettledSize::RunWaiters(const Result<void>& result) {

@@ -36,7 +36,17 @@ class SettledSize : public std::enable_shared_from_this<SettledSize> {
   void DiscardWaiters() { waiters_.clear(); }
 
  private:
-  void DrainWrites(const DrainWritesRequest& request, uint64_t generation, uint64_t size);
+  // Settles `size` once a round has ended and has covered the appends that were resumed during it.
+  struct Attempt {
+    DrainWritesRequest request;
+    uint64_t generation = 0;
+    uint64_t size = 0;
+    uint64_t resumption_digest = 0;  // Before the round. See SettleAppendsReply.
+  };
+
+  void DrainWrites(Attempt attempt);
+  void SettleAppends(Attempt attempt);
+  void EndAttempt(const Result<void>& result);
   void RunWaiters(const Result<void>& result);
 
   ClientContext& context_;

@@ -182,15 +182,69 @@ TEST_F(DelayedAppendTest, ReaderWaitsForAReservedAppendThatHasOutlastedItsSessio
   EXPECT_TRUE(Read(*reader, 0, long_record.size()) == long_record);
 }
 
-// HANG48, expected to fail.
-TEST_F(DelayedAppendTest, KnownIssueHoleNeedsARoundAfterAnAppenderHasDied) {
+// `first` has written the head of a long record, and its session has expired.
+class ExpiredAppendTest : public DelayedAppendTest {
+ protected:
+  void SetUp() override {
+    DelayedAppendTest::SetUp();
+    DelayWrites([](uint64_t offset) { return offset != 0; });
+    writer->Append(long_record, {kNoTimeout},
+                   [this](Result<uint64_t> result) { offset = std::move(result); });
+    executor.RunFor(100ms);
+    isolated_hosts.insert("first");
+  }
+
+  Result<uint64_t> FinishAppend() {
+    FillGapAfter(0s);
+    FAIRFS_CHECK(executor.RunUntil([this] { return offset.has_value(); }));
+    return *offset;
+  }
+
+  const std::string long_record = GenerateBytes(2 * kMiB);
+  std::optional<Result<uint64_t>> offset;
+};
+
+TEST_F(ExpiredAppendTest, RangeThatWasReadAsZerosIsNotFilled) {
+  executor.RunFor(2 * kSessionTimeout);
+  const std::string contents = Read(*reader, 0, long_record.size());
+  ASSERT_TRUE(contents.substr(kMinStripeUnit) == std::string(long_record.size() - kMinStripeUnit, '\0'));
+  EXPECT_ERROR(FinishAppend(), ErrorCode::kOutcomeUnknown);
+  EXPECT_TRUE(Read(*reader, 0, long_record.size()) == contents);
+}
+
+TEST_F(ExpiredAppendTest, RangeIsNotFilledAfterAReaderWithoutWritersHasSeenIt) {
+  ASSERT_OK(Close(*reader));
+  executor.RunFor(2 * kSessionTimeout);
+  const auto file = Open(second);
+  const std::string contents = Read(*file, 0, long_record.size());
+  EXPECT_ERROR(FinishAppend(), ErrorCode::kOutcomeUnknown);
+  EXPECT_TRUE(Read(*file, 0, long_record.size()) == contents);
+}
+
+TEST_F(ExpiredAppendTest, ReaderWaitsForAnAppendThatIsResumedJustAfterItsRound) {
+  executor.RunFor(2 * kSessionTimeout);
+  // The withdrawal of the expired session's write precedes the resumption.
+  first.transport.interceptor = [delay = first.transport.interceptor](
+                                    const Address& address, const Message& request, Callback<Message>& done) {
+    const bool is_withdrawal =
+        request.type == WriteRequest::kType && Decode<WriteRequest>(request.body)->is_withdrawn;
+    return !is_withdrawal && delay(address, request, done);
+  };
+  RefuseCalls(second, SettleAppendsRequest::kType, ErrorCode::kUnavailable);
+  executor.ScheduleAfter(1s, [this] { isolated_hosts.clear(); });
+  executor.ScheduleAfter(10s, [this] { second.transport.interceptor = nullptr; });
+  FillGapAfter(15s);
+  EXPECT_TRUE(Read(*reader, 0, long_record.size()) == long_record);
+  EXPECT_OK(FinishAppend());
+}
+
+TEST_F(DelayedAppendTest, HoleNeedsNoRoundOnceTheSessionOfAnAppenderHasExpired) {
   StartDelayedAppend();
   isolated_hosts.insert("first");
   ExtendFile();
   executor.RunFor(5min);
   RefuseCalls(second, DrainWritesRequest::kType, ErrorCode::kUnavailable);
-  const bool has_read = TryRead(*reader, 100, 1, {.timeout = 1s}).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_read), "has_read");
+  EXPECT_OK(TryRead(*reader, 100, 1, {.timeout = 1s}));
   second.transport.interceptor = nullptr;
   FillGapAfter(0s);
   executor.RunFor(10s);
@@ -278,8 +332,7 @@ TEST_F(HeldAppendTest, AttemptThatPrecededTheExpiryIsNotRepeated) {
   EXPECT_EQ(Read(*reader, 0, data.size()), record);
 }
 
-// WRONG52, expected to fail.
-TEST_F(DelayedAppendTest, KnownIssueSizeQueryShowsAnAllocationInsideADelayedAppend) {
+TEST_F(DelayedAppendTest, AllocationInsideADelayedAppendIsOrderedWithIt) {
   StartDelayedAppend();
   ASSERT_OK(
       Wait<FileAttributes>([&](auto done) { reader->Truncate(1, /*grow_only=*/true, {}, std::move(done)); }));
@@ -287,7 +340,7 @@ TEST_F(DelayedAppendTest, KnownIssueSizeQueryShowsAnAllocationInsideADelayedAppe
   const uint64_t first_size = GetSize(second);
   executor.RunFor(10s);
   const bool is_linearizable = first_size != 1 || GetSize(second) == 1 + record.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_linearizable), "is_linearizable");
+  EXPECT_TRUE(is_linearizable);
 }
 
 TEST_F(SettledSizeTest, ReaderWaitsWhileManyClientsHaveWritableHandles) {

@@ -555,7 +555,7 @@ class WriteTransfer final : public Transfer {
           if (!MayUseHandle()) return RetryWhenConfirmed(piece);
           if (!CheckFencingLocks(piece)) return;
           if (piece.replaces_tail && !head_first_->may_replace_tail())
-            return FailPiece(piece, {ErrorCode::kAlreadyExists, "the append lock has been lost"});
+            return FailPiece(piece, {ErrorCode::kAlreadyExists, "the file was truncated during the write"});
           if (!is_under_lock_ && !piece.replaces_tail && !condition_->is_cache_current())
             return FailPiece(piece, {ErrorCode::kAlreadyExists, "the cached data is out of date"});
           piece.version_limit = reply->next_version;

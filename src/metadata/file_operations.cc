@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "common/parse.h"
+#include "metadata/append_state.h"
 #include "metadata/buffer_grants.h"
 #include "metadata/cluster_state.h"
 #include "metadata/operations.h"
@@ -145,7 +146,7 @@ Result<void> SetSize(Operation& operation, Inode& inode, uint64_t size, uint64_t
     inode.is_truncating = true;
     // It is fenced, and a handle writes in the new generation only once a leader has confirmed it there.
     inode.has_lost_writer = false;
-    if (inode.handle_count != 0) ClipAppendReservation(transaction, inode.GetId(), size);
+    ClipAppends(transaction, inode, size);
     transaction.Put(
         MakeKey(Table::kTruncation, inode.GetId()),
         TruncationRecord{.size = size,
@@ -367,6 +368,10 @@ Result<TruncateReply> Execute(Operation& operation, const TruncateRequest& reque
     FAIRFS_RETURN_IF_ERROR(WaitForAudit(operation, *inode));
     FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
     if (request.size > inode->attributes.size) {
+      // The new size could lie inside an unfinished append.
+      if (inode->append_floor &&
+          !HoldsAppendLock(operation.transaction, inode->GetId(), operation.context.id.client))
+        return MakeError(ErrorCode::kWouldBlock, "file {} has an unfinished append", inode->GetId());
       FAIRFS_RETURN_IF_ERROR(RaiseCharge(operation.transaction, *inode, request.size));
       inode->attributes.size = request.size;
       MarkModified(operation, *inode, operation.transaction.time());

@@ -172,7 +172,12 @@ void ReleaseHandle(Transaction& transaction, std::string key, const HandleRecord
   transaction.Erase(std::move(key));
   --inode.handle_count;
   if (handle.is_writable) --inode.writer_count;
-  if (inode.writer_count == 0) inode.ClearAppendFloor();
+  if (inode.writer_count == 0) {
+    for (DetachedAppend& append : inode.detached_appends) append.is_expired = true;
+    inode.appending_clients.clear();
+    inode.has_unlocked_append = false;
+    if (inode.detached_appends.empty()) inode.ClearAppendFloor();
+  }
   if (handle.is_buffering) inode.RemoveBufferingHandle();
   if (inode.IsSizeExact()) SetChargedBytes(transaction, inode, inode.attributes.size);
   StoreOrDeleteInode(transaction, inode);

@@ -64,7 +64,7 @@ bool IsForOpenFile(const Message& message) {
       MoveSegmentRequest::kType,   SetLockRequest::kType,      TestLockRequest::kType,
       ReserveAppendRequest::kType, AcquireLeaseRequest::kType, DrainWritesRequest::kType,
       RecordAccessRequest::kType,  SetBufferingRequest::kType, ListLocksRequest::kType,
-      AcquireAccessRequest::kType};
+      SettleAppendsRequest::kType, AcquireAccessRequest::kType};
   return std::ranges::find(kTypes, message.type) != kTypes.end();
 }
 

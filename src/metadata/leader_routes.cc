@@ -7,39 +7,41 @@ namespace fairfs {
 template <typename... Requests>
 absl::flat_hash_map<MessageType, Leader::Route> Leader::BuildRoutes() {
   const auto build_route = []<typename Request>(std::type_identity<Request>) {
-    return Route{Request::kIsMutation,
-                 [](Leader& leader, Operation& operation, std::string_view body) -> Result<std::string> {
-                   const Result<Request> request = DecodeMessage<Request>(body);
-                   if (!request) return ForwardError(request);
-                   Result<typename Request::Reply> reply;
-                   if constexpr (requires { leader.leases_.Execute(operation, *request); }) {
-                     reply = leader.leases_.Execute(operation, *request);
-                   } else if constexpr (requires { Execute(operation, *request); }) {
-                     reply = Execute(operation, *request);
-                   } else {
-                     reply = leader.Serve(operation, *request);
-                   }
-                   if (!reply) return ForwardError(reply);
-                   return Encode(*reply);
-                 }};
+    return Route{
+        Request::kIsMutation,
+        [](Leader& leader, Operation& operation, std::string_view body) -> Result<std::string> {
+          const Result<Request> request = DecodeMessage<Request>(body);
+          if (!request) return ForwardError(request);
+          Result<typename Request::Reply> reply;
+          if constexpr (requires { leader.leases_.Execute(operation, *request); }) {
+            reply = leader.leases_.Execute(operation, *request);
+          } else if constexpr (requires { Execute(operation, *request); }) {
+            reply = Execute(operation, *request);
+          } else if constexpr (requires { Execute(operation, *request, leader.sessions_.append_leases()); }) {
+            reply = Execute(operation, *request, leader.sessions_.append_leases());
+          } else {
+            reply = leader.Serve(operation, *request);
+          }
+          if (!reply) return ForwardError(reply);
+          return Encode(*reply);
+        }};
   };
   return {{Requests::kType, build_route(std::type_identity<Requests>())}...};
 }
 
 const Leader::Route* Leader::FindRoute(MessageType type) {
-  static const auto routes =
-      BuildRoutes<AcquireLeaseRequest, AcquireAccessRequest, DrainWritesRequest, SetBufferingRequest,
-                  LookUpRequest, LeasedListRequest, StatRequest, MakeNodeRequest, RemoveRequest,
-                  RenameRequest, LinkRequest, ReadLinkRequest, SetAttributesRequest, ListRequest,
-                  GetExtendedAttributeRequest, SetExtendedAttributeRequest, ListExtendedAttributesRequest,
-                  GetLayoutPolicyRequest, SetLayoutPolicyRequest, OpenRequest, CloseRequest, TruncateRequest,
-                  GetSegmentsRequest, GetLastSegmentsRequest, MoveSegmentRequest, SetLockRequest,
-                  ReserveAppendRequest, TestLockRequest, CheckExecutionRequest, KeepAliveRequest,
-                  CloseSessionRequest, SetJobRequest, RemoveJobRequest, SetAccountRequest, ListJobsRequest,
-                  GetUsageRequest, GetClusterStatusRequest, SetDiskModeRequest, ChangeGroupRequest,
-                  AttachGroupsRequest, AdoptDiskRequest, SetQuotaRequest, ListQuotasRequest,
-                  RemoveQuotaRequest, GetPathUsageRequest, RecordAccessRequest, FindDataRangesRequest,
-                  PreviewScanRequest, ApplyScanRequest, JobActivityRequest, ListLocksRequest>();
+  static const auto routes = BuildRoutes<
+      AcquireLeaseRequest, AcquireAccessRequest, DrainWritesRequest, SetBufferingRequest, LookUpRequest,
+      LeasedListRequest, StatRequest, MakeNodeRequest, RemoveRequest, RenameRequest, LinkRequest,
+      ReadLinkRequest, SetAttributesRequest, ListRequest, GetExtendedAttributeRequest,
+      SetExtendedAttributeRequest, ListExtendedAttributesRequest, GetLayoutPolicyRequest,
+      SetLayoutPolicyRequest, OpenRequest, CloseRequest, TruncateRequest, GetSegmentsRequest,
+      GetLastSegmentsRequest, MoveSegmentRequest, SetLockRequest, ReserveAppendRequest, SettleAppendsRequest,
+      TestLockRequest, CheckExecutionRequest, KeepAliveRequest, CloseSessionRequest, SetJobRequest,
+      RemoveJobRequest, SetAccountRequest, ListJobsRequest, GetUsageRequest, GetClusterStatusRequest,
+      SetDiskModeRequest, ChangeGroupRequest, AttachGroupsRequest, AdoptDiskRequest, SetQuotaRequest,
+      ListQuotasRequest, RemoveQuotaRequest, GetPathUsageRequest, RecordAccessRequest, FindDataRangesRequest,
+      PreviewScanRequest, ApplyScanRequest, JobActivityRequest, ListLocksRequest>();
   const auto route = routes.find(type);
   return route == routes.end() ? nullptr : &route->second;
 }

@@ -1,6 +1,8 @@
 // Advisory locks. All locks of a file are one record.
 #include <algorithm>
 
+#include "metadata/append_leases.h"
+#include "metadata/append_state.h"
 #include "metadata/cluster_state.h"
 #include "metadata/expired_locks.h"
 #include "metadata/operations.h"
@@ -9,7 +11,6 @@ namespace fairfs {
 namespace {
 
 constexpr size_t kMaxLocksPerFile = 8192;
-constexpr size_t kMaxAppendingClientCount = 64;
 
 using LockList = std::vector<HeldLock>;
 
@@ -81,39 +82,22 @@ bool HoldsAppendLock(const LockList& locks, ClientId client) {
   });
 }
 
-// Erases the client's reservation, and returns its end or zero.
-uint64_t RemoveAppendReservation(Transaction& transaction, ClientId client, FileId file) {
-  const auto record = transaction.Get<AppendRecord>(MakeKey(Table::kAppend, file));
-  if (!record || record->client != client) return 0;
-  transaction.Erase(MakeKey(Table::kAppend, file));
-  return record->end;
-}
-
-Result<void> RecordAppendFloor(Transaction& transaction, FileId file, ClientId client) {
-  Result<Inode> inode = LoadInode(transaction, file);
-  if (!inode) return ForwardError(inode);
-  std::vector<ClientId>& clients = inode->appending_clients;
-  if (inode->has_unlocked_append || std::ranges::count(clients, client) != 0) return {};
-  inode->has_unlocked_append =
-      clients.size() == kMaxAppendingClientCount || (inode->append_floor && clients.empty());
-  if (!inode->append_floor) inode->append_floor = inode->attributes.size;
-  clients.push_back(client);
-  StoreInode(transaction, *inode);
-  return {};
-}
-
-// Without `has_ended`, the append has failed and may still take effect.
-void RecordAppendOutcome(Transaction& transaction, FileId file, ClientId client, bool has_ended) {
-  Result<Inode> inode = LoadInode(transaction, file);
-  if (!inode || inode->has_unlocked_append || std::erase(inode->appending_clients, client) == 0) return;
-  inode->has_unlocked_append = !has_ended;
-  if (has_ended && inode->appending_clients.empty()) inode->ClearAppendFloor();
-  StoreInode(transaction, *inode);
+// Takes the append lock from a silent holder. The caller stores `locks`.
+void BreakExpiredAppendLock(Operation& operation, const AppendLeases& leases, FileId file,
+                            const HeldLock& requested, LockList& locks) {
+  const std::optional<HeldLock> conflict = FindConflict(locks, requested);
+  Transaction& transaction = operation.transaction;
+  if (!conflict || !leases.HasExpired(file) || !MayDetachAppend(transaction, file)) return;
+  DetachAppend(transaction, file, conflict->client);
+  std::erase_if(locks, [&](const HeldLock& held) {
+    return held.client == conflict->client && held.lock.kind == LockKind::kAppend;
+  });
+  StoreLocks(transaction, conflict->client, file, locks);
 }
 
 }  // namespace
 
-Result<EmptyReply> Execute(Operation& operation, const SetLockRequest& request) {
+Result<EmptyReply> Execute(Operation& operation, const SetLockRequest& request, AppendLeases& leases) {
   FAIRFS_RETURN_IF_ERROR(ValidateLock(request.lock));
   if (request.lock.mode != LockMode::kUnlocked) {
     const Result<HandleRecord> handle = LoadHandle(operation, request.file, request.handle);
@@ -126,7 +110,9 @@ Result<EmptyReply> Execute(Operation& operation, const SetLockRequest& request) 
     }
   }
   const HeldLock requested{operation.context.id.client, request.lock};
-  const LockList old_locks = LoadLocks(operation.transaction, request.file);
+  LockList old_locks = LoadLocks(operation.transaction, request.file);
+  if (request.lock.kind == LockKind::kAppend)
+    BreakExpiredAppendLock(operation, leases, request.file, requested, old_locks);
   if (const std::optional<HeldLock> conflict = FindConflict(old_locks, requested)) {
     return MakeError(ErrorCode::kWouldBlock, "process {} has locked [{}, {}) of file {}", conflict->lock.pid,
                      conflict->lock.begin, conflict->lock.end, request.file);
@@ -139,14 +125,12 @@ Result<EmptyReply> Execute(Operation& operation, const SetLockRequest& request) 
   if (lock_count > kMaxLocksPerFile) {
     return MakeError(ErrorCode::kLimitExceeded, "file {} has {} locks", request.file, kMaxLocksPerFile);
   }
-  if (request.lock.kind == LockKind::kAppend) {
-    const bool is_lock_held = HoldsAppendLock(old_locks, requested.client);
-    if (request.lock.mode == LockMode::kExclusive) {
-      FAIRFS_RETURN_IF_ERROR(RecordAppendFloor(operation.transaction, request.file, requested.client));
-    } else if (request.has_append_ended) {
-      RecordAppendOutcome(operation.transaction, request.file, requested.client, *request.has_append_ended);
-    }
-    if (is_lock_held) RemoveAppendReservation(operation.transaction, requested.client, request.file);
+  if (request.lock.kind == LockKind::kAppend && request.lock.mode == LockMode::kExclusive) {
+    FAIRFS_RETURN_IF_ERROR(
+        BeginAppend(operation.transaction, request.file, requested.client, request.write_offset));
+    if (!operation.transaction.IsAborted()) leases.Renew(request.file);
+  } else if (request.lock.kind == LockKind::kAppend) {
+    EndAppend(operation.transaction, request.file, requested.client);
   } else {
     UpdateExpiredLocks(operation.transaction, request.file, [&](LockList& expired_locks) {
       if (request.lock.mode == LockMode::kUnlocked) expired_locks = ApplyLock(expired_locks, requested);
@@ -158,29 +142,8 @@ Result<EmptyReply> Execute(Operation& operation, const SetLockRequest& request) 
   return EmptyReply();
 }
 
-Result<AppendReservation> Execute(Operation& operation, const ReserveAppendRequest& request) {
-  Transaction& transaction = operation.transaction;
-  const ClientId client = operation.context.id.client;
-  if (!HoldsAppendLock(LoadLocks(transaction, request.file), client)) return AppendReservation();
-  const Result<Inode> inode = LoadInode(transaction, request.file);
-  if (!inode) return ForwardError(inode);
-  FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
-  std::string key = MakeKey(Table::kAppend, request.file);
-  if (request.end == 0) {
-    const auto record = transaction.Get<AppendRecord>(key);
-    return record ? AppendReservation{true, inode->generation, record->end} : AppendReservation();
-  }
-  if (request.end > GetMaxSize(*inode))
-    return MakeError(ErrorCode::kFileTooLarge, "end {} exceeds {}", request.end, GetMaxSize(*inode));
-  if (request.generation != inode->generation) return AppendReservation();
-  transaction.Put(std::move(key), AppendRecord{client, request.end});
-  return AppendReservation{true, inode->generation, request.end};
-}
-
-void ClipAppendReservation(Transaction& transaction, FileId file, uint64_t size) {
-  std::string key = MakeKey(Table::kAppend, file);
-  const auto record = transaction.Get<AppendRecord>(key);
-  if (record && size < record->end) transaction.Put(std::move(key), AppendRecord{record->client, size});
+bool HoldsAppendLock(Transaction& transaction, FileId file, ClientId client) {
+  return HoldsAppendLock(LoadLocks(transaction, file), client);
 }
 
 Result<std::optional<HeldLock>> FindLockConflict(Operation& operation, const TestLockRequest& request) {
@@ -231,16 +194,7 @@ Result<void> CheckLockHandle(Operation& operation) {
 
 void ReleaseLocks(Transaction& transaction, ClientId client, FileId file, bool is_expiry) {
   LockList locks = LoadLocks(transaction, file);
-  // The client may still complete its append, or have written a part of it.
-  const uint64_t end =
-      HoldsAppendLock(locks, client) ? RemoveAppendReservation(transaction, client, file) : 0;
-  if (end != 0) {
-    if (Result<Inode> inode = LoadInode(transaction, file); inode && inode->attributes.size < end) {
-      inode->attributes.size = end;
-      SetChargedBytes(transaction, *inode, std::max(inode->charged_bytes, end));
-      StoreInode(transaction, *inode);
-    }
-  }
+  if (HoldsAppendLock(locks, client)) DetachAppend(transaction, file, client);
   if (is_expiry) {
     LockList expired_locks;
     std::ranges::copy_if(locks, std::back_inserter(expired_locks), [&](const HeldLock& held) {

@@ -5,6 +5,8 @@
 
 namespace fairfs {
 
+class AppendLeases;
+
 // namespace_operations.cc
 Result<FileAttributes> Execute(Operation& operation, const MakeNodeRequest& request);
 Result<RemoveReply> Execute(Operation& operation, const RemoveRequest& request);
@@ -49,18 +51,21 @@ Result<HandleRecord> LoadHandle(Operation& operation, FileId file, HandleId hand
 Result<Inode> LoadOpenInode(Operation& operation, FileId file, const std::optional<Capability>& capability);
 
 // lock_operations.cc
-Result<EmptyReply> Execute(Operation& operation, const SetLockRequest& request);
-Result<AppendReservation> Execute(Operation& operation, const ReserveAppendRequest& request);
+Result<EmptyReply> Execute(Operation& operation, const SetLockRequest& request, AppendLeases& leases);
 Result<ListLocksReply> Execute(Operation& operation, const ListLocksRequest& request);
 Result<std::optional<HeldLock>> FindLockConflict(Operation& operation, const TestLockRequest& request);
-// Lowers the end of the file's AppendRecord, if any, to `size`.
-void ClipAppendReservation(Transaction& transaction, FileId file, uint64_t size);
+bool HoldsAppendLock(Transaction& transaction, FileId file, ClientId client);
 // With `is_expiry`, RestoreExpiredLocks can undo this.
 void ReleaseLocks(Transaction& transaction, ClientId client, FileId file, bool is_expiry);
 // See OpenRequest::expired_lock_handle. Returns whether the caller has its locks of `file` again.
 bool RestoreExpiredLocks(Operation& operation, FileId file, const OpenRequest& request);
 // See RequestContext::lock_handle.
 Result<void> CheckLockHandle(Operation& operation);
+
+// append_state.cc
+Result<AppendReservation> Execute(Operation& operation, const ReserveAppendRequest& request,
+                                  AppendLeases& leases);
+Result<SettleAppendsReply> Execute(Operation& operation, const SettleAppendsRequest& request);
 
 // admin_operations.cc
 Result<JobSettings> Execute(Operation& operation, const SetJobRequest& request);

@@ -82,6 +82,16 @@ struct BufferGrantRecord {
   uint32_t handle_count = 0;  // With HandleRecord::is_buffering. Zero once the client's session has expired.
 };
 
+// The reservation of an append that has lost its lock. The file's size covers `end`.
+struct DetachedAppend {
+  static constexpr size_t kRequiredFieldCount = 4;
+
+  ClientId client;
+  uint64_t end = 0;
+  bool is_expired = false;       // Its session has ended. See SettleAppendsRequest.
+  uint64_t resuming_handle = 0;  // Through which it was last resumed after that, or zero.
+};
+
 struct Inode {
   static constexpr size_t kRequiredFieldCount = 14;
 
@@ -125,7 +135,7 @@ struct Inode {
   std::optional<uint64_t> backup_digest;  // In a backup and until the audit; see DataDigests.
   bool has_no_data_in_backup = false;     // Only in a backup: the disks held no data of the file.
   std::optional<uint64_t> backup_id;      // In a backup and until the audit; selects its BackupObjectRecords.
-  // See FileView. Set by an append lock, until that append has ended or the file has no writer.
+  // See FileView. Set by an append lock, until no append can land any more.
   std::optional<uint64_t> append_floor;
   // Only in records of format 4, where `is_unwritten` is stale unless this matches.
   std::optional<uint32_t> unwritten_checksum;
@@ -134,9 +144,11 @@ struct Inode {
   // Those that have had the append lock and have not reported the end of that append.
   std::vector<ClientId> appending_clients;
   bool may_have_expired_locks = false;  // In Table::kExpiredLocks.
+  std::vector<DetachedAppend> detached_appends;
 
   void ClearAppendFloor() {
     appending_clients.clear();
+    detached_appends.clear();
     append_floor.reset();
     has_unlocked_append = false;
   }
@@ -238,6 +250,9 @@ struct AppendRecord {
 
   ClientId client;
   uint64_t end = 0;
+  // Another append may take its head. If the file had grown to `end` by then, the range would remain as a
+  // gap.
+  bool is_contested = false;
 };
 
 struct HeldLock {

@@ -1,5 +1,6 @@
 #include "metadata/session_table.h"
 
+#include "metadata/append_state.h"
 #include "metadata/expired_locks.h"
 #include "metadata/operations.h"
 
@@ -248,6 +249,7 @@ size_t SessionTable::ReleasePage(ClientId client) {
     }
     inode->has_lost_writer |= handle.is_writable;
     if (handle.is_writable) {
+      ExpireAppend(*inode, client);
       // The writer has not reported when it last wrote, and no purge or backup may take the file for
       // unchanged.
       FileAttributes& attributes = inode->attributes;

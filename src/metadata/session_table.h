@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "metadata/append_leases.h"
 #include "metadata/storage_contact.h"
 #include "metadata/transaction.h"
 
@@ -20,6 +21,7 @@ class SessionTable {
   // The time between a client's keep-alives or lease polls. It grows with the number of sessions.
   Duration renewal_interval() const { return renewal_interval_; }
   uint32_t GetExpiryCount(ClientId client) const;
+  AppendLeases& append_leases() { return append_leases_; }
 
   // Renews the client's session, if it has one. Returns kNotPermitted if it belongs to another user, and
   // kUnavailable until all sessions have been read. No request of a client may run without its success.
@@ -53,6 +55,7 @@ class SessionTable {
 
   SpeculativeState& state_;
   StorageContact& storage_contact_;
+  AppendLeases append_leases_{state_.executor()};
   std::map<ClientId, Session> sessions_;
   bool is_loaded_ = false;
   std::vector<ClientId> overdue_clients_;

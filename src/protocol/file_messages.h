@@ -186,7 +186,9 @@ struct TruncateRequest {
   PathReference path;
   HandleId handle = 0;  // A writable handle replaces the permission check. A lost one gives kStaleHandle.
   uint64_t size = 0;
-  bool grow_only = false;  // As for fallocate: never shrinks the file and keeps the generation.
+  // As for fallocate: never shrinks the file and keeps the generation. While an append is unfinished, it
+  // fails with kWouldBlock unless the client has the kAppend lock.
+  bool grow_only = false;
   // Includes the writes that the leader has no report of. Up to here no quota applies.
   std::optional<uint64_t> known_size;
   bool checks_execution = false;  // As in OpenRequest.
@@ -249,26 +251,49 @@ struct SetLockRequest {
   FileId file;
   HandleId handle = 0;  // Not needed to unlock.
   FileLock lock;
-  // With the release of a kAppend lock: the append is durable or has sent no write. See Inode::append_floor.
-  // Absent if the append goes on without the lock.
-  std::optional<bool> has_append_ended;
+  // With a kAppend lock for a write whose offset is given. Fails with kAlreadyExists if that precedes the end
+  // of another client's unfinished append.
+  std::optional<uint64_t> write_offset;
 };
+
+// A kAppend lock is a lease. If the leader has had no request for it from its holder for this long, it gives
+// the lock to the next client that asks. The holder still unlocks, which says that its append has ended.
+inline constexpr Duration kAppendLockTimeout = 2s;
 
 struct AppendReservation {
-  bool is_held = false;     // The client has the file's kAppend lock, and its request was applied.
+  bool is_held = false;     // The client has had the file's kAppend lock since its grant.
   uint64_t generation = 0;  // Of the file.
-  uint64_t end = 0;         // As requested, or the lowest size of the truncations since then.
+  // As requested, or the lowest size of the truncations since then. Absent if the client has no reservation.
+  std::optional<uint64_t> end;
 };
 
-// Records the end of an append that takes several writes, until the kAppend lock is released. If the session
-// ends first, the file grows to that end, so that no other append starts inside the range.
+// Renews the kAppend lock, and records the end of an append that takes several writes, until the unlock. If
+// the client loses the lock first, the file grows to that end, so that no other append starts inside the
+// range.
 struct ReserveAppendRequest {
   FAIRFS_METADATA_REQUEST(559, AppendReservation, true);
 
   RequestContext context;
   FileId file;
+  HandleId handle = 0;
   uint64_t generation = 0;  // In which the append got its offset. Nothing is reserved in another one.
-  uint64_t end = 0;         // Zero only returns the present reservation.
+  uint64_t end = 0;         // Zero returns the present reservation, and resumes one of an expired session.
+};
+
+struct SettleAppendsReply {
+  // Identifies the unfinished appends that were resumed after an expiry, or is zero. A round has waited for
+  // them only if the reply before that round had the same value.
+  uint64_t resumption_digest = 0;
+};
+
+// Follows a reader's round (DrainWritesRequest). Cancels the reservations of expired sessions, so that their
+// clients cannot fill the holes that the reader is about to return. Idempotent.
+struct SettleAppendsRequest {
+  FAIRFS_METADATA_REQUEST(560, SettleAppendsReply, false);
+
+  RequestContext context;
+  FileId file;
+  std::optional<Capability> capability;  // Of an open handle. Replaces the search permission.
 };
 
 struct TestLockReply {

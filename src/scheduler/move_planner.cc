@@ -251,10 +251,9 @@ std::vector<Overload> FindOverloads(const MoveProblem& problem) {
     if (!median_backlog_s) median_backlog_s = ComputeMedianBacklog(problem, shares);
     const bool is_unusable = status.IsFull() || !disk.IsPlaceable() || disk.is_slow;
     const std::optional<Duration> min_age =
-        is_unusable
-            ? Duration{}
-            : ChooseMinAge(GetJobLoad(problem, disk.id), *median_backlog_s,
-                           share / std::max(desired_share, 1e-9));
+        is_unusable ? Duration{}
+                    : ChooseMinAge(GetJobLoad(problem, disk.id), *median_backlog_s,
+                                   share / std::max(desired_share, 1e-9));
     if (min_age) overloads.push_back({disk.id, *min_age, is_unusable});
   }
   return overloads;

@@ -28,7 +28,8 @@ class MoveTriggerTest : public testing::Test {
     steady_disk_count_ = MeasureCheckpoint(3s);
   }
 
-  std::shared_ptr<FileHandle> Create(const std::string& job, const LayoutPolicy& policy, const std::string& suffix = "") {
+  std::shared_ptr<FileHandle> Create(const std::string& job, const LayoutPolicy& policy,
+                                     const std::string& suffix = "") {
     const OpenRequest request{.context = {.job = job},
                               .path = {.path = job + suffix},
                               .is_writable = true,
@@ -57,12 +58,13 @@ class MoveTriggerTest : public testing::Test {
 
   // Replaces the checkpoint by one with a small file for each rank.
   void StartSmallFiles() {
-  is_writing_ = false;
-  for (int rank = 0; rank < 256; ++rank) small_files_.push_back(Create("ocean", {}, std::to_string(rank)));
-  executor_.RunFor(3s);
-  is_writing_ = true;
-  for (const auto& file : small_files_) WriteFrom(*file, kMiB, checkpoint_bytes_, /*end=*/2 * kMiB - kMinStripeUnit);
-  executor_.RunFor(100ms);
+    is_writing_ = false;
+    for (int rank = 0; rank < 256; ++rank) small_files_.push_back(Create("ocean", {}, std::to_string(rank)));
+    executor_.RunFor(3s);
+    is_writing_ = true;
+    for (const auto& file : small_files_)
+      WriteFrom(*file, kMiB, checkpoint_bytes_, /*end=*/2 * kMiB - kMinStripeUnit);
+    executor_.RunFor(100ms);
   }
 
   uint64_t GetMoveCount() {

@@ -1,0 +1,26 @@
+// The leader's record of a file's unfinished appends. docs/caching.md describes the protocol.
+#pragma once
+
+#include "metadata/operation.h"
+
+namespace fairfs {
+
+// For a grant of the append lock. Discards the reservation of the client's previous attempt. With
+// `write_offset`, fails with kAlreadyExists if another client's unfinished append may cover that.
+Result<void> BeginAppend(Transaction& transaction, FileId file, ClientId client,
+                         std::optional<uint64_t> write_offset);
+// For the release of the append lock, also if the client has lost that.
+void EndAppend(Transaction& transaction, FileId file, ClientId client);
+
+// Whether the append lock can be taken from its live holder without the risk of a gap in the file.
+bool MayDetachAppend(Transaction& transaction, FileId file);
+// For the loss of the append lock. Extends the file to the end of the client's reservation, if it has one, so
+// that later appends start after the range that the client may still write.
+void DetachAppend(Transaction& transaction, FileId file, ClientId client);
+// For the end of the client's session. The caller stores `inode`.
+void ExpireAppend(Inode& inode, ClientId client);
+
+// Lowers the ends of the file's reservations to `size`. The caller stores `inode`.
+void ClipAppends(Transaction& transaction, Inode& inode, uint64_t size);
+
+}  // namespace fairfs
