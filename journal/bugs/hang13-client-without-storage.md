@@ -14,10 +14,11 @@ the lease only once another has succeeded.
 
 **Cost.** An append that waits 5 s for its job's share can lose its offset and be sent again.
 
+**Second fix.** The lock is now [a lease](../appends.md), which a stalled append also loses in a reserved range. Readers of that range wait for it.
+Test: `AppenderWithoutStorageServersLetsOthersAppendAfterItsReservedRange`.
+
 **Still open.**
 
-- An append that stalls while it writes a [reserved range](loss7-append-and-truncation.md) keeps the lock. Giving it up would show readers zeros in a live writer's record.
-  Test: `KnownIssueAppenderWithoutStorageServersKeepsTheLockInAReservedRange`.
 - Without a leader, an overwrite waits for a page read of its range on the same mount. The kernel locks the page for the read and for the write's invalidation, and the mount can
   neither answer the read correctly nor fail it without `SIGBUS`.
 

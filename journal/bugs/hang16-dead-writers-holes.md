@@ -16,4 +16,10 @@
 `ReaderWaitsForWriterWhoseLeasesHaveExpired` and the expected failure below isolate the writer in the same way, and no server or reader sees a difference for 14 s. The first
 needs the writer's data and the second an answer within 3 s, so no protocol passes both.
 
+**A killed process on a live node** could be proved dead, but that is not built. It needs two parts:
+
+1. A witness on that node, such as its mount, that holds a pidfd of the process and reports its exit. A helper process of the library would die with the job's cgroup. No socket gives proof:
+   a middlebox can forge a FIN, a reset or a refused connection, and Linux has no message that it sends only at a process's exit.
+2. A fence on every storage shard before the session ends, because the kernel keeps retransmitting the dead process's writes for as long as their `max_age` allows.
+
 **Test.** `HoleOfDeadWriterIsReadOnceItsSessionHasExpired` bounds the wait, and `HoleOfDeadWriterIsReadWithinThreeSeconds` is expected to fail.

@@ -1,4 +1,4 @@
-# HANG48: after one append, reads of holes waited although no write was in flight (partly fixed)
+# HANG48: after one append, reads of holes waited although no write was in flight
 
 Found by a model tester. A regression of the fix of [WRONG52](wrong52-append-inside-file.md).
 
@@ -16,10 +16,10 @@ while its write is in flight, and a session's expiry releases it too. The next a
 **Second fix.** The inode now lists up to 64 clients with an unfinished append, and the floor ends with the last of those, also if it had yielded its lock.
 Test: `HoleNeedsNoRoundOnceAnAppendThatYieldedItsLockHasEnded`. `Inode` has one more field.
 
-**Still open.** After an append that failed after sending a write, whose client died, or that came from a client of an earlier release, the floor stays until the file has no writer
-(`KnownIssueHoleNeedsARoundAfterAnAppenderHasDied`, expected to fail). Such a client may return and complete a reserved range.
+**Third fix.** A failed append and an expired session now end the floor too, since no round waits for either. Only the [reservation](../appends.md) of an expired session keeps it, until the first reader
+of a hole has cancelled that. With over 64 unfinished appends it still stays until the file has no writer. Test: `HoleNeedsNoRoundOnceTheSessionOfAnAppenderHasExpired`.
 
 **Rejected.** Raising the floor at a truncation: that fences only the segments from the new size on, so an append in an earlier segment can still land.
 
 **Failed attempt.** Removing a client from the list when its session expires made the expected failure pass. But a client that returned completed its reserved range after a reader had got
-zeros, where that reader now waits (`ReaderWaitsForAReservedAppendThatHasOutlastedItsSession`). Sparing only clients with a reservation was not tried: a yield of the lock erases that record.
+zeros, where that reader now waits (`ReaderWaitsForAReservedAppendThatHasOutlastedItsSession`).

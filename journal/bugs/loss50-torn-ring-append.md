@@ -18,5 +18,8 @@
   named `PossibleAppend` cover the lock. Three mounts with untraceable appenders stored 225 of 225 records; before, each run had a torn one among its first 14.
 - **Cost.** Two metadata changes and one more round trip for such a write of several units, and the metadata changes for any such write of a shared file. For an untraceable sequential writer
   on a heavily loaded machine, 1 MiB took 11 ms in place of 9, and 4 MiB 42 ms in place of 16 (one run). If its node dies, appenders wait for its session.
-- **Open.** If the write gets no lock in 1 s, or its session ends, all units stay conditional. It then overwrites nothing, but can fail in part
-  (`KnownIssuePossibleAppendOfAnExpiredSessionIsTorn`). The failed attempt shows the cost of a longer wait, and a reservation would extend the file of a dead positional writer.
+- **Second fix.** The append lock is now [a lease of 2 s](../appends.md), so the write waits for it as long as a leader answers, and it reserves its range. After a pause or an expiry it completes.
+  If its node dies, the file grows to the write's end, as it would if the last piece alone had landed. Tests: `PossibleAppendThatLosesItsLockOrSessionIsCompleted` and the two that follow it.
+- **Open, as a clear error.** A write that reaches no leader continues without the lock. If another node appends before it ends, it overwrites nothing but fails with `EIO` after its first stripe unit
+  (`KnownIssuePossibleAppendWithoutALeaderIsTorn`). The mount cannot tell it from a positional write, which must not wait for a leader. Its stripe units are on different servers, and only the leader could
+  keep an append from starting between them. Writing the last unit first would stop that, but leave a fragment whenever the first is refused.

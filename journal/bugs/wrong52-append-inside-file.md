@@ -1,4 +1,4 @@
-# WRONG52: an append landed inside the file (partly fixed)
+# WRONG52: an append landed inside the file
 
 Found by a model tester.
 
@@ -22,8 +22,11 @@ Tests: `AppendOfAnExpiredSessionMovesToTheNewEnd` and `HeldAppendTest`, in virtu
 
 `WriteRequest` has two more fields. An append that takes over about 12 s to reach its server is sent again. The age is as exact as the client's estimate of the server's clock.
 
-**Still open.** A size query does not wait, so it can show the new size before an append that ends past it (`KnownIssueSizeQueryShowsAnAllocationInsideADelayedAppend`, expected to fail).
-An append that has reserved its range still completes it after an expiry, because it may have written a part.
+**An allocation inside an append.** `stat` could show the size of a `fallocate` that ended inside a delayed append, which then landed. Beside an unfinished append, `fallocate` now takes the append lock and,
+if it ends in the file's last 64 KiB block, writes its last byte conditionally. Test: `AllocationInsideADelayedAppendIsOrderedWithIt`.
+
+**A reserved range after an expiry.** Its client filled it after a reader had got zeros. Those writes now also end with the session, and the client [resumes its reservation](../appends.md) at the leader.
+A reader cancels the reservation before it returns the zeros, and the append then fails with an unknown outcome. Tests: `ExpiredAppendTest`.
 
 **Rejected.** A new generation for `fallocate` would drop the other writers' size reports, and would not cover a write past the end.
 

@@ -278,7 +278,9 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
           WaitForAccessBefore(deadline, [this, request, deadline,
                                          finish = std::move(finish)](const Result<void>& granted) mutable {
             if (!granted) return finish(ForwardError(granted));
-            StartExtension(access_, request, deadline, std::move(finish), TrackAppendLock());
+            StartExtension(access_, request, deadline,
+                           TrackWrite<TruncateReply>(/*is_write_back=*/false, deadline, std::move(finish)),
+                           TrackAppendLock());
           })({});
         });
   }
