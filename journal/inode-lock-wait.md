@@ -20,3 +20,9 @@ So a `FUSE_NOTIFY_INVAL_ENTRY` with the file as the parent returns only after th
 Reads, writes and releases do not count as the thread's next request, because the kernel can queue them in the background.
 
 The order of those two statements is no interface, so a mount tests it at its start (`kernel_traits.cc`), and fails if the notification does not wait. It waits on 6.1.197 and 7.3.
+
+## What still reads `/proc`
+
+The lock's next holder may wait for a page before it sends a request, and that page's read may wait for the size. So the wait for a size also ends once the reply's thread has slept or has run for 5 ms.
+A thread outside the mount's PID namespace has no readable state, so its wait ends after 1.5 s at the latest. Replies to `getattr`, `lookup` and `read` are applied under no lock, and those to writes
+under a shared one, so `ReplyTracker` still polls for them.

@@ -3,6 +3,7 @@
 - **Found by** a model tester. A process with nice value 19 on a busy CPU linked to a growing file or set its mode. Another process's stores were lost in 5 of 104 and 13 of 101 rounds, although `msync` succeeded.
 - **Cause.** The kernel applies the size in these replies whenever the caller next runs, and discards the pages past it. The mount did not track the reply to a `link`, or any reply from before a file's first open.
 - **Fix.** The mount tracks the replies to `link`, `mknod`, `create` and `setattr` for each file, open or not. An open or a change of the size waits until their threads have run, now also beyond 1.5 s.
-- **Test.** The tester's `test_late_reply_discards_stores.py`, a race of 40 s, which stays an expected failure. No deterministic test was written.
+- **Test.** The tester's `test_late_reply_discards_stores.py`, a race of 40 s. No deterministic test of the starved thread was written.
 - **Cost.** Reads of /proc for each such file, and a starved caller delays opens of that file and other nodes' writes to it. Not measured.
-- **Still open.** After 1.5 s, a thread that is preempted while it applies its reply counts as finished. No run has shown that: eight lost nothing, and three ended in a deadlock of the first probe with the root's lock, which has since been fixed.
+- **The rest of the fix.** The mount now [waits for the inode's lock](../inode-lock-wait.md) without a time limit. Before, after 1.5 s, a thread that was preempted while it applied its reply counted as finished. No run has shown that: eight lost nothing, and three ended in a deadlock of the first probe with the root's lock, which has since been fixed.
+- **Still open** for a thread outside the mount's PID namespace, whose wait ends after 1.5 s. The script does not run there, so it passes.

@@ -43,6 +43,7 @@ class KernelChannel {
   void FailPendingRequests() const;
 
   bool IsTestingKernel() const { return self_test_file_.HasHeldRequest(); }
+  InodeLockTracker& inode_locks() const { return inode_locks_; }
   const RequestGate& gate() const { return gate_; }
   void CloseGate();
   void OpenGate();

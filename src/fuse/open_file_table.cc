@@ -36,6 +36,7 @@ std::optional<Error> GetUnreportedError(const MountHandle& handle) {
 OpenFileTable::OpenFileTable(Executor& executor, ClientCore& client, KernelAgent& agent,
                              KernelChannel& channel, MetadataCache& metadata, MountReadCache& read_cache)
     : agent_(agent),
+      inode_locks_(channel.inode_locks()),
       control_(executor, agent, channel),
       context_{executor, client, control_, read_cache},
       metadata_(metadata) {
@@ -48,9 +49,6 @@ OpenFileTable::OpenFileTable(Executor& executor, ClientCore& client, KernelAgent
                      return entry.second->last_reply_time() < oldest_time &&
                             entry.second->ForgetAppliedReplies() && entry.second.use_count() == 1;
                    });
-    absl::erase_if(link_removals_, [](const auto& entry) {
-      return entry.second.use_count() == 1 && entry.second->ForgetAppliedReplies();
-    });
     std::erase_if(entry_replies_,
                   [oldest_time = context_.executor.GetTime() - kMaxReplyDelay - kMaxKernelLifetime](
                       const auto& entry) { return entry.second->last_reply_time() < oldest_time; });
@@ -174,20 +172,6 @@ Duration OpenFileTable::GrantEntryTimeout(uint32_t thread_id, const PathReferenc
   if (!replies) replies = std::make_shared<ReplyTracker>(context_.executor);
   replies->RecordReply(thread_id);
   return kKernelTimeout;
-}
-
-std::shared_ptr<ReplyTracker> OpenFileTable::BeginLinkRemoval(FileId file) {
-  std::shared_ptr<ReplyTracker>& replies = link_removals_[file];
-  if (!replies) replies = std::make_shared<ReplyTracker>(context_.executor);
-  return replies;
-}
-
-bool OpenFileTable::MayDecrementLinkCount(uint32_t thread_id, const FileAttributes& attributes) {
-  const auto entry = link_removals_.find(FileId{attributes.inode});
-  if (entry == link_removals_.end()) return false;
-  entry->second->RecordRequest(thread_id);
-  return attributes.link_count != 0 &&
-         (entry->second.use_count() > 1 || !entry->second->ForgetAppliedReplies());
 }
 
 void OpenFileTable::RecordPermissions(const FileAttributes& attributes) {

@@ -71,14 +71,10 @@ class OpenFileTable final : public LeaseCache {
   std::shared_ptr<KernelFile> FindKernelFile(FileId file);
   // Call directly before a reply whose size the kernel applies whenever the thread next runs.
   void RecordSizeReply(FileId file, uint32_t thread_id) {
-    context_.GetSizeAccesses(file)->RecordReply(thread_id, /*is_unconditional=*/true);
+    context_.GetSizeAccesses(file)->RecordReply(thread_id, [&locks = inode_locks_, file](Task done) {
+      locks.WaitUntilApplied(file.value, std::move(done));
+    });
   }
-  // For the removal of one of several names of `file`. Hold the result until the reply, and record a success
-  // in it.
-  std::shared_ptr<ReplyTracker> BeginLinkRemoval(FileId file);
-  // Returns whether the kernel may yet decrement the link count in `attributes`, which may already omit the
-  // removed name. `thread_id` waits for `attributes`.
-  bool MayDecrementLinkCount(uint32_t thread_id, const FileAttributes& attributes);
   const std::string& probe_directory() const { return control_.probe_directory(); }
 
   // For each reply to a direct read. The thread can have pinned its buffer at any time after its previous
@@ -142,9 +138,9 @@ class OpenFileTable final : public LeaseCache {
   void EvictUnlessLinked(FileId file);
 
   KernelAgent& agent_;
+  InodeLockTracker& inode_locks_;
   AgentKernelControl control_;
   KernelFileContext context_;
-  absl::flat_hash_map<FileId, std::shared_ptr<ReplyTracker>> link_removals_;
   MetadataCache& metadata_;
   std::map<FileId, MountFile> files_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<MountHandle>> handles_;  // By number.

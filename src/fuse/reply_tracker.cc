@@ -12,28 +12,43 @@ constexpr size_t kMaxUncheckedReplyCount = 256;
 
 }  // namespace
 
-void ReplyTracker::RecordReply(uint32_t thread_id, bool is_unconditional) {
+void ReplyTracker::RecordReply(uint32_t thread_id, std::function<void(Task)> wait_for_lock) {
   last_reply_time_ = executor_.GetTime();
-  if (!replies_.insert_or_assign(thread_id, Reply{last_reply_time_, is_unconditional}).second) return;
-  if (is_unconditional && replies_.size() > kMaxUncheckedReplyCount) {
+  const bool is_locked = wait_for_lock != nullptr;
+  if (!replies_.insert_or_assign(thread_id, Reply{last_reply_time_, std::move(wait_for_lock)}).second) return;
+  if (is_locked && replies_.size() > kMaxUncheckedReplyCount) {
     auto own_reply = replies_.extract(thread_id);
     ForgetAppliedReplies();
     replies_.insert(std::move(own_reply));
   }
   std::erase_if(replies_, [&](const auto& entry) {
-    return !entry.second.is_unconditional && last_reply_time_ - entry.second.time > kMaxReplyDelay;
+    return !entry.second.wait_for_lock && last_reply_time_ - entry.second.time > kMaxReplyDelay;
   });
+}
+
+bool ReplyTracker::IsLockedReplyApplied(uint32_t thread_id, Reply& reply) const {
+  if (!reply.has_released_lock) {
+    reply.has_released_lock = std::make_shared<bool>(false);
+    reply.wait_for_lock([has_released_lock = reply.has_released_lock] { *has_released_lock = true; });
+  }
+  if (*reply.has_released_lock) return true;
+  // A thread in another PID namespace has no readable state.
+  if (thread_id == 0) return executor_.GetTime() - reply.time > kMaxReplyDelay;
+  const std::optional<Duration> cpu_time = ReadCpuTimeIfRunnable(thread_id);
+  if (!reply.cpu_time) reply.cpu_time = cpu_time;
+  return !cpu_time || *cpu_time - reply.cpu_time.value_or(0s) > kMaxApplyCpuTime;
 }
 
 bool ReplyTracker::ForgetAppliedReplies() {
   size_t waiting_count = 0;
   for (auto entry = replies_.begin(); entry != replies_.end();) {
     Reply& reply = entry->second;
-    std::optional<Duration> cpu_time;
+    if (reply.wait_for_lock) {
+      entry = IsLockedReplyApplied(entry->first, reply) ? replies_.erase(entry) : std::next(entry);
+      continue;
+    }
     const bool is_recent = executor_.GetTime() - reply.time <= kMaxReplyDelay;
-    if (is_recent || reply.is_unconditional) cpu_time = ReadCpuTimeIfRunnable(entry->first);
-    // A kernel without CONFIG_SCHED_INFO reports no CPU time, so only kMaxReplyDelay can end the wait.
-    if (!is_recent && cpu_time == 0s) cpu_time.reset();
+    const std::optional<Duration> cpu_time = is_recent ? ReadCpuTimeIfRunnable(entry->first) : std::nullopt;
     if (is_recent && !cpu_time && written_inode_ && IsWaitingUninterruptibly(entry->first) &&
         MayBeWriting(entry->first, *written_inode_)) {
       ++waiting_count;
@@ -41,8 +56,7 @@ bool ReplyTracker::ForgetAppliedReplies() {
       continue;
     }
     if (!reply.cpu_time) reply.cpu_time = cpu_time;
-    const bool is_applied =
-        !cpu_time || *cpu_time - reply.cpu_time.value_or(0s) > (is_recent ? kMaxApplyCpuTime : 0s);
+    const bool is_applied = !cpu_time || *cpu_time - reply.cpu_time.value_or(0s) > kMaxApplyCpuTime;
     entry = is_applied ? replies_.erase(entry) : std::next(entry);
   }
   return replies_.size() == waiting_count;

@@ -2,6 +2,7 @@
 // the threads that may not have done so yet.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -21,8 +22,10 @@ class ReplyTracker : public std::enable_shared_from_this<ReplyTracker> {
       : executor_(executor), written_inode_(written_inode) {}
 
   // The reply must be sent in the same task. If the kernel applies it whatever has happened since the
-  // request, `is_unconditional` extends kMaxReplyDelay for as long as the thread gets no CPU time.
-  void RecordReply(uint32_t thread_id, bool is_unconditional = false);
+  // request, `wait_for_lock` must be InodeLockTracker::WaitUntilApplied, which then replaces kMaxReplyDelay.
+  // The thread's state still counts, because the lock's next holder may wait for the caller of
+  // WaitUntilApplied.
+  void RecordReply(uint32_t thread_id, std::function<void(Task)> wait_for_lock = nullptr);
   // The thread has sent another request, so it has applied the last reply.
   void RecordRequest(uint32_t thread_id) { replies_.erase(thread_id); }
   bool IsEmpty() const { return replies_.empty(); }
@@ -35,9 +38,12 @@ class ReplyTracker : public std::enable_shared_from_this<ReplyTracker> {
  private:
   struct Reply {
     TimePoint time;
-    bool is_unconditional = false;
-    std::optional<Duration> cpu_time;  // Of the thread, at the first check.
+    std::function<void(Task)> wait_for_lock;
+    std::shared_ptr<bool> has_released_lock;  // Null until that wait starts.
+    std::optional<Duration> cpu_time;         // Of the thread, at the first check.
   };
+
+  bool IsLockedReplyApplied(uint32_t thread_id, Reply& reply) const;
 
   Executor& executor_;
   const std::optional<uint64_t> written_inode_;

@@ -1,4 +1,5 @@
 """Fixtures and helpers for tests that use mounts."""
+import os
 import subprocess
 import sys
 import textwrap
@@ -24,6 +25,17 @@ def mounts(mount_roots, tmp_path):
     """One new directory, as seen through two mounts."""
     (mount_roots[0] / tmp_path.name).mkdir()
     return [root / tmp_path.name for root in mount_roots]
+
+
+def open_as(uid, path):
+    """Open `path` for reading and writing as the user `uid`, who needs no access to its ancestors."""
+    directory = os.open(path.parent, os.O_PATH)
+    os.seteuid(uid)
+    try:
+        return open(os.open(path.name, os.O_RDWR, dir_fd=directory), "r+b", 0)
+    finally:
+        os.seteuid(0)
+        os.close(directory)
 
 
 def start_python(source, *arguments, **options):

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import pytest
 from conftest import REPOSITORY, Cluster, KnownBugError, check_result, wait_until
-from mount_support import mount_cluster, pause_processes, run_shell, start_python
+from mount_support import mount_cluster, open_as, pause_processes, run_shell, start_python
 from test_mount_kernel_size import get_cached_size
 
 sys.path.insert(0, str(REPOSITORY / "tests/audit"))
@@ -758,7 +758,8 @@ def test_read_into_mapping_ignores_lost_lock_of_other_process(cluster: Cluster, 
     (mounts[1] / "f").write_bytes(b"o" * 8192)
     with mount_cluster(cluster, cluster.directory / "expired") as root:
         directory = root / mounts[0].name
-        with open(directory / "f", "r+b", 0) as locker:
+        (directory / "f").chmod(0o666)
+        with open_as(61000, directory / "f") as locker:  # A lost lock fails all writes of its own user.
             fcntl.lockf(locker, fcntl.LOCK_EX)
             with pause_processes(find_mount_process(root)), open(mounts[1] / "f", "r+b", 0) as successor:
                 fcntl.lockf(successor, fcntl.LOCK_EX)  # Waits until the first session has expired.

@@ -13,7 +13,7 @@ from subprocess import PIPE
 import pytest
 
 from conftest import list_processes, wait_until
-from mount_support import mount_cluster, pause_processes, start_python
+from mount_support import mount_cluster, open_as, pause_processes, start_python
 
 FIRST_UID = 61000
 
@@ -72,17 +72,6 @@ CALLS_AFTER_CLOSE = {
     "ftruncate": lambda descriptor: os.ftruncate(descriptor, 4),
     "fallocate": lambda descriptor: os.posix_fallocate(descriptor, 0, 4),
 }
-
-
-def open_as(uid, path):
-    """The user needs no access to the parent of the mount."""
-    directory = os.open(path.parent, os.O_PATH)
-    os.seteuid(uid)
-    try:
-        return open(os.open(path.name, os.O_RDWR, dir_fd=directory), "r+b", 0)
-    finally:
-        os.seteuid(0)
-        os.close(directory)
 
 
 @pytest.fixture(scope="module")
