@@ -26,7 +26,8 @@ They use virtual time; no real clock was stepped. After a step back, a server co
 **A server whose clock is behind from its start** admitted a late piece from a client that used its own clock or the leader's. Each heartbeat reply now has the leader's time, and a
 server measures the age with the latest clock that it has seen. A client discards its estimate for a disk that has restarted or is new, and for all disks if its first map comes over 2 s after
 its last open. Tests: `LateWriteIsRefusedIfTheServersClockIsBehind` and `LateWriteIsRefusedIfTheServerRestartedWithAnEarlierClock`, in virtual time. The first writes to such a disk are sent twice.
-The fence assumes that a change of leader and a server's restart do not both fall in those 2 s. Clients of 0.2.0 send no time,
-and refusing their writes would break an upgrade of one server at a time (`KnownIssueLateWriteWithoutSendTimeIsAdmitted`).
+The fence assumes that a change of leader and a server's restart do not both fall in those 2 s. A write without a send time is refused since wire format 4.
+`KnownIssueLateWriteWithTheTimeOfAnUnknownClockIsAdmitted` shows the rest. The fix is to use no wall clock: a send time names a monotonic clock, that of the shard's run or of the leader's term,
+and a shard refuses one that it does not know.
 
 **Rejected.** A new generation for the file would block its opens and size queries while it visits every object, and for good if a group is unavailable.

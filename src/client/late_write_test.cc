@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "client/test_fixture.h"
 
 namespace fairfs {
@@ -256,6 +258,13 @@ TEST_F(LateWriteTest, LateWriteWithoutSendTimeIsRefused) {
     second.transport.Call(held_request.first, Lane::kData, held_request.second, 1s, std::move(done));
   }));
   EXPECT_EQ(Read(*reader, 0, 10), "");
+}
+
+// WRONG22. The writer's estimate is from a leader whose clock was ahead, and which this run of the shard has
+// never heard.
+TEST_F(LateWriteTest, KnownIssueLateWriteWithTheTimeOfAnUnknownClockIsAdmitted) {
+  const bool has_taken_effect = DeliverWriteAfterPause(/*clock_lead=*/3min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_taken_effect), "has_taken_effect");
 }
 
 TEST_F(LateWriteTest, WriterWithAWrongClockAdoptsThatOfTheServer) {
