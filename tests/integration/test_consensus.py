@@ -321,6 +321,13 @@ def test_accepted_loss_does_not_hide_a_dead_storage_server(start_cluster: StartC
     assert "storage server 2 does not answer" in list_problems(cluster)
 
 
+def stop_and_erase_two_members(cluster: Cluster) -> None:
+    time.sleep(6)  # The metadata servers flush their directories every 5 s.
+    cluster.control("down")
+    for index in (1, 2):
+        shutil.rmtree(cluster.directory / f"etcd-{index}")
+
+
 def accept_loss_of_two_hosts(cluster: Cluster, server_indexes: list[int]) -> None:
     """Continue with metadata host 0 and the storage servers in `server_indexes`, create /new, and stop."""
     put_file(cluster, "old")
@@ -381,10 +388,7 @@ def test_only_one_member_forms_a_cluster_although_it_starts_slowly(
     start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     cluster = start_cluster("--servers", 2)
-    time.sleep(6)  # The metadata servers flush their directories every 5 s.
-    cluster.control("down")
-    for index in (1, 2):
-        shutil.rmtree(cluster.directory / f"etcd-{index}")
+    stop_and_erase_two_members(cluster)
     log_path = tmp_path / "founders"
     delay = f'case "$*" in *--initial-cluster-state=new*) echo $$ >>{log_path}; sleep 12;; esac'
     wrap_etcd(tmp_path, monkeypatch, f'{delay}\nexec $ETCD "$@"')
@@ -432,10 +436,7 @@ def test_second_member_joins_although_the_reply_to_its_addition_is_lost(
 )
 def test_only_member_restarts_before_another_has_joined(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--servers", 2)
-    time.sleep(6)  # The metadata servers flush their directories every 5 s.
-    cluster.control("down")
-    for index in (1, 2):
-        shutil.rmtree(cluster.directory / f"etcd-{index}")
+    stop_and_erase_two_members(cluster)
     control_daemons(cluster, "restart", etcd=[0], metadata=[0], server=[0, 1])
     wait_until(lambda: ACCEPT_COMMAND in list_problems(cluster))
     cluster.run("metadata", "accept-loss")
@@ -450,10 +451,7 @@ def test_members_join_a_single_one_in_turn(
     start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     cluster = start_cluster("--servers", 2)
-    time.sleep(6)  # The metadata servers flush their directories every 5 s.
-    cluster.control("down")
-    for index in (1, 2):
-        shutil.rmtree(cluster.directory / f"etcd-{index}")
+    stop_and_erase_two_members(cluster)
     # Member 1 is slow, so member 2 adds itself first unless it waits.
     peer_address = cluster.load_config()["etcd"][1]["peer_address"]
     log_path = tmp_path / "additions"
