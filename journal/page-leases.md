@@ -65,3 +65,12 @@ A load of writes and mapped reads on three mounts then showed a lease expiry eve
 
 ## Measurements
 
+All on one machine at a load average of 75 to 105, so they are only indications.
+
+| Measurement | Before | After |
+| --- | --- | --- |
+| 64 writers of interleaved 64 KiB on one mount, 4 modelled disks, 5 s, alternating (MiB/s) | 190, 182, 167, 180, 190, 189 | 188, 187, 139, 188, 188, 196 |
+| 18 processes on each of two files and three mounts write 100 bytes and load them through mappings (slots in 12 s) | 5,340 and 9,605 | 2,493 and 2,941 |
+| Lines of `src/fuse`, by these changes | | 550 more |
+
+The simulator's election case passed 200 seeds. Its pause case fails a read at seed 16 (WRONG63).

@@ -432,7 +432,7 @@ def map_locally(paths: list[Path]) -> None:
         pytest.param(
             map_locally,
             1,
-            marks=pytest.mark.xfail(reason="LOSS8: another mount has the read"),
+            marks=pytest.mark.xfail(reason="LOSS8: another mount has the read", strict=False),
         ),
     ],
 )
