@@ -19,3 +19,4 @@ Each fix had guessed where one more kind of symlink leads. But a symlink has one
 - **Rejected.** Resolving the symlink through each local mount misses the mounts of other hosts. Never replacing a file with a symlink breaks a repeated copy of a tree that has changed.
 - **Cost.** Such a symlink is refused even where it is harmless, until the user removes the file.
 - **Test.** `tests/integration/test_destructive_paths.py`.
+- **Bind mounts,** found by the next tester: `..` can leave a mount of a subdirectory without passing the root. So a missing target with a `..` is unknown too.

@@ -286,14 +286,15 @@ class FairfsFileSystem(AbstractFileSystem):
     def put(
         self, lpath: Any, rpath: Any, recursive: bool = False, callback: Any = None, **options: Any
     ) -> None:
-        """fsspec's default would upload `run1` for the local path `run[1]`."""
+        """fsspec's default would upload `run1` for the local path `run[1]`, and drop the slash of `rpath`."""
+        self._check_trailing_slashes(rpath)
         local_filesystem = LocalFileSystem()
         callback = Callback.as_callback(callback)
         if _are_paired(lpath, rpath):
             options["callback"] = callback
             return _transfer_pairs(self.put_file, local_filesystem, lpath, rpath, recursive, options)
         absolute_paths = [local_filesystem._strip_protocol(item) for item in list_paths(lpath)]
-        if not has_pattern_characters(absolute_paths):
+        if not has_pattern_characters(absolute_paths) and not any(map(has_trailing_slash, list_paths(rpath))):
             return super().put(lpath, rpath, recursive=recursive, callback=callback, **options)
         sources = expand_patterns(local_filesystem, lpath, recursive, options.pop("maxdepth", None))
         if isinstance(rpath, list):
@@ -355,11 +356,13 @@ class FairfsFileSystem(AbstractFileSystem):
     def _find_outside_path(self, path: str) -> str | None:
         """Return the rest of the path at which the kernel leaves a mount when it follows the symlink `path`.
 
-        It is absolute, or begins with `..` and is relative to the mount point.
+        It is absolute, or begins with `..` and is relative to a mount point. A bind mount can begin at any
+        directory, so each `..` may leave the mount unless the target exists.
         """
         parents: list[str] = []
         *names, last_name = path.split("/")
         is_in_target, symlink_count = False, 0  # The client resolves the directory inside the file system.
+        first_ascent = None
         with _suppress_path_errors():
             while (names or not is_in_target) and symlink_count <= _MAX_SYMLINK_COUNT:
                 if not names:
@@ -367,8 +370,10 @@ class FairfsFileSystem(AbstractFileSystem):
                 name = names.pop(0)
                 entry = "/".join(["", *parents, name])
                 if name == "..":
-                    if is_in_target and not parents:
-                        return "/".join([name, *names])
+                    if is_in_target:
+                        first_ascent = first_ascent or "/".join([name, *names])
+                        if not parents:
+                            return first_ascent
                     del parents[-1:]
                 elif name in ("", "."):
                     continue
@@ -382,7 +387,8 @@ class FairfsFileSystem(AbstractFileSystem):
                         parents = []
                     names[:0] = target.split("/")
                     symlink_count += 1
-        return None
+            return None
+        return first_ascent
 
     def _is_symlink(self, path: str) -> bool:
         return stat.S_ISLNK(self.client.stat(path, follow_symlink=False).mode)

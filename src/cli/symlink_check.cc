@@ -14,14 +14,19 @@ constexpr int kMaxSymlinkCount = 40;
 bool IsPathError(const Error& error) { return ClassifyError(error.code) == ErrorClass::kPermanent; }
 
 // Returns the rest of the path at which the kernel leaves a mount when it follows the symlink `path`. It is
-// absolute, or begins with ".." and is relative to the mount point. It is empty if the kernel does not leave.
+// absolute, or begins with ".." and is relative to a mount point. It is empty if the kernel does not leave.
+// A bind mount can begin at any directory, so each ".." may leave the mount unless the target exists.
 Result<std::string> FindOutsidePath(Client& client, const std::string& path) {
   std::vector<std::string> parents;
   std::deque<std::string> names = absl::StrSplit(path, '/', absl::SkipEmpty());
   bool is_in_target = false;  // The client resolves the symlink's directory inside the file system.
+  std::string first_ascent;
   for (int symlink_count = 0; !names.empty() && symlink_count <= kMaxSymlinkCount;) {
     is_in_target |= names.size() == 1;
-    if (names.front() == ".." && is_in_target && parents.empty()) return absl::StrJoin(names, "/");
+    if (names.front() == ".." && is_in_target) {
+      if (first_ascent.empty()) first_ascent = absl::StrJoin(names, "/");
+      if (parents.empty()) return first_ascent;
+    }
     std::string name = std::move(names.front());
     names.pop_front();
     if (name == ".." && !parents.empty()) parents.pop_back();
@@ -30,7 +35,7 @@ Result<std::string> FindOutsidePath(Client& client, const std::string& path) {
     const Result<std::string> target = client.ReadLink("/" + absl::StrJoin(parents, "/"));
     if (!target) {
       if (target.error().code == ErrorCode::kInvalidArgument) continue;  // It is not a symlink.
-      if (IsPathError(target.error())) break;
+      if (IsPathError(target.error())) return first_ascent;
       return ForwardError(target);
     }
     parents.pop_back();

@@ -50,6 +50,8 @@ FILE_OPERATIONS = {
     "mv-from": lambda remote, path, other: remote.mv(path, other),
     "mv-to": lambda remote, path, other: remote.mv([other], [path]),
     "cp_file": lambda remote, path, other: remote.cp_file(other, path),
+    "put": lambda remote, path, other: remote.put(__file__, path),
+    "copy": lambda remote, path, other: remote.copy(other, path),
     "open": lambda remote, path, other: remote.open(path, "wb"),
     "pipe": lambda remote, path, other: remote.pipe(path, b"new"),
 }
@@ -62,6 +64,19 @@ def test_file_with_trailing_slash_is_refused(runs, operation):
     with pytest.raises(NotADirectoryError):
         FILE_OPERATIONS[operation](remote, f"{root}/run3/", f"{root}/other")
     assert remote.cat_file(f"{root}/run3") == DATA.encode()
+
+
+def test_destination_with_trailing_slash_is_a_directory(runs, tmp_path):
+    remote, root = runs
+    for name in "first", "second":
+        (tmp_path / name).write_text(name)
+        remote.put(str(tmp_path / name), f"{root}/uploaded/")
+        remote.copy(f"{root}/uploaded/{name}", f"{root}/copied/")
+    assert list_names(remote.ls(f"{root}/uploaded")) == ["first", "second"]
+    assert list_names(remote.ls(f"{root}/copied")) == ["first", "second"]
+    with pytest.raises(OSError):
+        remote.get(f"{root}/run3", f"{tmp_path}/first/")
+    assert (tmp_path / "first").read_text() == "first"
 
 
 @pytest.mark.parametrize("is_chained", [False, True])
@@ -81,7 +96,7 @@ def test_get_keeps_a_file_that_a_symlink_reaches_through_another(cluster, tmp_pa
     assert not local_file.is_symlink() and local_file.read_text() == DATA
 
 
-@pytest.mark.parametrize("mount_point", ["/unmounted", "../../unmounted"])
+@pytest.mark.parametrize("mount_point", ["/unmounted", "../../unmounted", "../bind-mount"])
 def test_symlink_through_a_mount_of_another_host_replaces_no_file(cluster, runs, tmp_path, mount_point):
     remote, root = runs
     target = f"{mount_point}{root}/run3"
