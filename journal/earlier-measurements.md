@@ -1,0 +1,292 @@
+# Earlier measurements
+
+These figures stood in the manual until 0.4.0. They are of releases 0.1.0 to 0.3.0, and each section is as it was written then.
+Unless it says otherwise, the machine and the method are those of [the workloads](../docs/performance.md#workloads).
+
+## Against release 0.2.0
+
+Three alternating runs of commit 364ba28 and of 0.2.0, by the method of the next section. Cells give the median and range in MiB/s.
+No request failed. The steal of a run, with that of everyday work, was 11 to 49 for 0.3.0, and 2 to 146 for 0.2.0.
+
+| | 0.3.0 | 0.2.0 | Limit | Target |
+| --- | --- | --- | --- | --- |
+| `main-job`, checkpoint | **2,887** (2,874-2,905) | **2,829** (2,821-2,965) | 3,500 | 2,975 |
+| `restart-read` | 1,771 (1,770-1,785) | 1,765 (1,743-1,770) | 2,048 | 1,430 |
+
+## Random variations
+
+Each seed varies the disks, the pattern, the competing jobs and the fault of `main-job`. No seed was used for tuning.
+One run each, on commit 88d8ddd:
+
+| Seed | Servers; seek | Fault | Checkpoint, MiB/s | Read p99, ms | Share (0.8) | Slowest request, s | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 920001 | 8; 0.1 ms | | 627 (572) | **6.1** (5) | 0.96 | 1.08 (2) | 12 |
+| 920002 | 10; 9 ms | A server is killed | **378** (385) | **40.5** (31.7) | 0.95 | **3.02** (3) | 3 |
+| 920003 | 8; 0.1 ms | A disk is 3 times slower | 660 (553) | 1.8 (5) | 0.99 | 1.06 (3) | 1 |
+| 920004 | 9; 3 ms | | 636 (532) | 10.5 (10.6) | 0.98 | 0.67 (2) | 23 |
+| 920005 | 8; 0.1 ms | A disk is 3 times slower | 761 (653) | 4.5 (5) | 0.99 | 1.25 (3) | 3 |
+| 920006 | 8; 3 ms | A disk is 7 times slower | 613 (522) | 9.5 (10.6) | 0.99 | 1.52 (3) | 0 |
+
+## The main job against release 0.1.0
+
+`main-job` has 64 servers, and its checkpoint's limit is 3,500 MiB/s. The two commits alternated; cells list the rounds in order.
+
+| `main-job` | 88d8ddd | 0.1.0 (c1e1159) | Target |
+| --- | --- | --- | --- |
+| Checkpoint, MiB/s | **2,916**, **2,971**, **2,559** | **2,347**, **2,134**, **2,679** | 2,975 |
+| Analysis p99, ms | **18.4**, **15.9**, **26.0** | **45.3**, **36.3**, **24.4** | 15 |
+| Explorer p99, ms | **16.8**, **16.5**, **24.1** | **42.5**, **29.9**, **22.5** | 15 |
+| Stations p99, ms | 14.4, 14.2, **20.3** | **36.0**, **24.8**, 18.6 | 20 |
+| Share | 0.99, 0.99, 0.99 | 0.96, 0.95, 0.96 | 0.8 |
+| Slowest request, s | 1.46, 1.27, **2.55** | 1.85, 1.96, 1.77 | 2 |
+| Steal | 35, 12, 153 | 360, 307, 152 | |
+
+Throughput and read latency follow the steal, so these rounds do not show that 88d8ddd is faster. In the only round with equal steal it is 4.5% slower.
+In [another benchmark](performance-after-0.1.0.md#against-release-010) with a steal of at most 16, release 0.1.0 reached 2,988-3,004 MiB/s with
+an analysis p99 of 12.8-**15.0** ms. The best run of 88d8ddd is 1% below that throughput, and has a higher p99.
+Under a steal of 96 to 763, commit 651a974 was [10 to 19% slower than the release](write-order.md#what-remains), and its slowest requests took about twice as long.
+
+Before 0.1.0, `checkpoint-alone` got 376 MiB/s in a run of 8 s with `--set cluster.policy=in_place` (arrival order, and a seek for
+each write). That is a tenth of the 3,839 MiB/s of 0.1.0's default.
+
+## Half of restart-segmented on 8-core virtual machines
+
+`restart-segmented` does not fit those machines. This is half of it: 8 servers, 4,000 MiB, 320 writers and 50 readers on two clients.
+The commit before the [client's read-ahead](../docs/library.md#read-ahead) alternated with ddbe5b4.
+
+| Steal in each run | ddbe5b4, MiB/s of 1,024 | Slowest request | 194a538, MiB/s | Slowest request |
+| --- | --- | --- | --- | --- |
+| 4-10 | **680**, **672** | 1.7, 1.9 s | 203 | 1.7 s |
+| 45-74 | **367**, **353**, **347** | **6.2-6.5 s** | 42, 43, 37 | 4.5-5.2 s |
+
+## MPI programs, 0.3.0 against 0.2.0
+
+Three alternating runs of each release on the 32-core machine, through four mounts on eight **modelled** disks. Cells give the median and range in MiB/s,
+and the median's percentage of the limit: 512 MiB/s for writes and 1,024 for reads. Misses are bold. One run of 0.3.0 (commit d3f7d54) had a steal of 65, and the others at most 1.1.
+16 ranks write and 12 restart, except for `pieces`, which has 32 for both. The number in a row's name is the count of aggregators (`cb_nodes`).
+
+| Row | Write, 0.3.0 | 0.2.0 | Target | Restart, 0.3.0 | 0.2.0 | Target |
+| --- | --- | --- | --- | --- | --- | --- |
+| `mpi-io-1` | 327 (322-331), 64% | 328 (320-334) | 60% | 630 (618-652), 62% | 608 (605-642) | 50% |
+| `mpi-io-8` | **377** (287-386), **74%** | **378** (359-381) | 85% | **285** (198-323), **28%** | **328** (312-360) | 70% |
+| `pieces` | 255 (254-258), 50% | 257 (257-262) | | **623** (602-668), **61%** | **615** (613-682) | 70% |
+| `rows-write-behind` | 34 (34-35), 7% | 423 (374-430) | | | | |
+
+## Everyday work, 0.3.0 against 0.2.0
+
+| Work | 0.3.0 | 0.2.0 | Local | Target |
+| --- | --- | --- | --- | --- |
+| `import xarray`, first time | 5.7 s (5.5-6.5) | 5.0 s (4.9-5.0) | 0.5 s | |
+| The second time | **1.59 s** (1.53-1.74) | **1.22 s** (1.08-1.23) | 0.5 s | 1.5 times local |
+| Opening 500 uncached NetCDF-4 files of 1 MiB with xarray | 8.4 s (8.1-8.6) | 6.9 s (6.7-7.7) | 1.5 s | 12 s |
+| `ncra` of them | **8.3 s** (8.1-8.4) | **7.2 s** (6.4-7.2) | 1.9 s | 6 s |
+| The same beside a checkpoint of 347 MiB/s | 10.5 s (10.1-10.6) | 9.1 s (9.0-9.6) | | 1.5 times as long |
+| `ls -l` of 20,000 files, uncached | **3.2 s** (3.2-3.4) | **2.7 s** (2.6-2.8) | | 1 s |
+| `find -mtime` of them | **1.63 s** (1.58-1.81) | **1.12 s** (1.09-1.13) | | 1 s |
+| `du` of them | **1.67 s** (1.57-1.85) | **1.03 s** (0.98-1.16) | | 1 s |
+| `tar x` of 2 KB files | **162/s** (154-166) | **160/s** (153-160) | | 200/s |
+| Create, from 8 processes with a directory each | **1,810/s** (1,800-1,860) | **1,750/s** (1,720-1,760) | | 5,000/s |
+| `stat` | **14,200/s** (13,900-15,800) | **27,500/s** (24,400-28,200) | | 50,000/s |
+| Remove | **2,380/s** (2,310-2,420) | **2,450/s** (2,360-2,510) | | 5,000/s |
+
+## Variants of the main job
+
+- With 16 KiB pieces or an 8 ms flush, blocking ranks have too little in flight: if every commit held all of it, flushes would
+  still take 12% and 21% of the time. The `deep` variants have four writes in flight for each rank. A read cannot preempt a flush.
+- `write-aged` is 80% full with garbage in every zone. It gets a third of the limit for 10 s, while the cleaner frees room for
+  two checkpoints, and 60% over 30 s on real processes; the disks allow about 70%. After that, deletions free whole zones.
+  In `write-aged-idle` the cleaner has had 45 s for that. Random overwrites on a full disk stay [slow](../docs/disk-format.md#measurements).
+
+## Against other file systems
+
+Each system gets 8 **modelled** disks (128 MiB/s, 4.5 ms seek, 1 ms flush) as loop devices on a FUSE daemon, or unthrottled loop
+devices on memory, with one server for each disk and two durable replicas. The peers are Debian 12's Ceph 16.2, through librados,
+and GlusterFS 10.3, through libgfapi. Cells are the median and range of three alternating runs, in MiB/s unless stated.
+The ratio is to the better peer.
+
+| Workload | Limit | fairfs | Ceph | GlusterFS | Ratio | Target |
+| --- | --- | --- | --- | --- | --- | --- |
+| `main-job-small`, checkpoint | 466 | 402 (399-404) | 186 (183-188) | 65 (61-73) | 2.2 | 2.4: missed |
+| `main-job-small`, read p99 in ms | | 9.9 (9.3-10.9) | 25.5 (24.1-26.3) | 52 (41-52) | 0.39 | 0.33: missed |
+| `restart-read-small` | 1,024 | 797 (794-804) | 109 (106-113) | 344 (333-387) | 2.3 | 4: missed |
+| `sequential-write` | 512 | 470 (468-471), 92% | 358 (356-373), 70% | 304 (294-306), 59% | 1.3 | |
+| `sequential-read` | 1,024 | 966 (962-967), 94% | 712 (636-736), 70% | 848 (500-882), 83% | 1.1 | |
+| `unthrottled-checkpoint` | | 2,348 (2,225-2,490) | 951 (928-962) | 547 (536-556) | 2.5 | 2 |
+| `sequential-write`, unthrottled | | 2,956 (2,678-3,017) | 2,125 (1,997-2,317) | 2,082 (2,061-2,201) | 1.4 | 2: missed |
+| `sequential-read`, unthrottled | | 6,103 (6,076-6,186) | 5,634 (5,576-6,056) | 3,564 (2,967-3,657) | 1.1 | 2: missed |
+
+Where a peer wins:
+
+- Ceph has the lower p99 for unthrottled `sequential-read`, 51 against 59 ms, and a faster [`cp` on a mount](../docs/mount.md).
+- The `sequential` workloads give fairfs one client thread for four processes. With one thread for all, it moves about
+  1,600 MiB/s on unthrottled disks, less than either peer.
+
+How the comparison is set up:
+
+- fairfs has its default settings. The peers have the best [that we found](peers.md) for each modelled workload, and few
+  were tried on unthrottled disks. GlusterFS's files are preallocated, and for `main-job-small` and `sequential-write` also written
+  once, before the timing. Neither peer deletes old checkpoints, and Ceph has no metadata server.
+- `compare.py` prints the devices' counters. Every system writes at least twice the application's bytes, flushes, and delivers
+  the small reads at their full rate. Only GlusterFS reads from a cache: up to 6% of `restart-read-small`, and 40-50% of unthrottled
+  `sequential-read`.
+- The model has no drive cache, and Ceph has no SSD for its log. Real hardware would favour the peers more.
+
+## The metadata leader at the lab's size
+
+Release 0.1.0. 64 machines have 24 small disk files each, and `connection_storm` runs 4,000 separately connected clients on 16 more.
+Half of them move through one file at the pace of 40 TB in 10 minutes, so they fetch every layout, but write only a few
+bytes four times a second. One run of 80 s; the ranges are over its last three 20 s windows.
+
+| Part | Of one core (25%) |
+| --- | --- |
+| The leader's state machine thread | 14-15% |
+| Its socket thread | 16-17% |
+| The whole leader process, with under 100 MiB of memory | **32-35%** |
+| The busiest etcd member | 19-21% |
+
+At the start, all clients had opened the file after 3.4 s and written after 6.9 s.
+
+## 500 servers
+
+Release 0.1.0. `connection_storm` with 4,000 clients on 16 machines, against 500 storage machines of one core. One run:
+
+| Event | Result |
+| --- | --- |
+| The clients connect and open one file at once | All open after 1.8 s, and all have written after 2.4 s |
+| One storage server is killed | Slowest write 1.4 s |
+| All others are killed and restarted at once | Slowest write 2.2 s |
+| The metadata leader | 21% of a core without clients, 24-29% with them; 137 MiB |
+
+The times leave out one client machine, for which the network reported missing links to many servers. Some of its writes
+waited for up to 120 s, and then succeeded. Every client read its last write back.
+
+## Measured on one machine
+
+Release 0.1.0. On 32 cores, 256 storage server processes start in 0.9 s, restart after SIGKILL of everything in 1.6 s, and hold about 7 MiB of private
+memory each. With `connection_storm` in 16 processes, 4,000 separately connected clients open and write one file within
+0.8 s, and their slowest write across that restart takes 2.3 s.
+A transport holds 19,500 idle connections in 27 MiB (`transport_benchmark`).
+
+## Simulated
+
+Release 0.1.0, except for the leader with leases and moves.
+
+`build/bin/workload_model` runs the same scaled workload, which `tools/scaling/scaled_workload.py` prints, in virtual time.
+With `round_trip_ms=3` and 8 to 64 servers, it gives 92-93% of the limit, a read p99 of 15 ms and shares of 0.82 to 0.89.
+
+`build/bin/scale_model SERVERS DISKS WRITERS READERS JOBS SECONDS` runs the production client, metadata and storage
+logic in virtual time. Each client is a node of its own. The writers move through one file at the pace of 40 TB in 10
+minutes for each 1,536 disks, so they allocate and fetch every layout, but write one byte in each segment. Each reader
+reads once a second.
+
+| Arguments | Leader: messages/s | MB/s | Of one core | Each server: control messages/s | MB/s |
+| --- | --- | --- | --- | --- | --- |
+| `8 24 250 250 20 60` | 2,500 | 1.1 | 1% | 4,400 | 0.38 |
+| `64 24 2000 2000 20 600` (the lab, all 40 TB) | 8,600 | 15 | 11% | 5,200 | 0.65 |
+| `250 1 500 500 250 60` | 8,100 | 3.9 | 4% | 630 | 0.32 |
+| `1000 1 2000 2000 1000 20` | 22,100 | 23 | 13% | 750 | 1.2 |
+
+The leader's CPU time leaves out sockets, etcd and RocksDB. The lab's row takes half an hour and over 16 GiB; none of its
+2.4 million operations took over 15 ms. A server's control traffic grows with its replica partners, the logarithm of the number
+of shards and the number of active jobs, not with clients. An idle server of 24 disks holds 25 to 42 MiB.
+
+## Metadata servers, release 0.1.0
+
+The figures in this section are of release 0.1.0. Ranges are over two to four runs of 2 s, and other figures are single runs, on an otherwise idle 32-core AMD EPYC
+virtual machine with one disk for all six processes. RocksDB's files were in the page cache.
+
+| Operation | Below 1 million files | 20 million files | Target |
+| --- | --- | --- | --- |
+| Create, as open and close | 49,000 to 67,000/s | 49,000 to 61,000/s | 50,000/s |
+| The same with 8,192 in flight | 52,000 to 61,000/s | 58,000 to 73,000/s | 50,000/s |
+| Create, as `mknod` | | 80,000/s | 50,000/s |
+| Stat among 10,000 files | 318,000 to 515,000/s | 321,000 to 513,000/s | 200,000/s |
+| Stat among all files | 325,000 to 448,000/s | 240,000 to 293,000/s | 200,000/s |
+| The same in the first pass after a start | | 125,000 to 188,000/s | |
+| Open during another job's 8,192 concurrent creates, p99 | 19 to 34 ms | 14 to 17 ms | 20 ms |
+| 2,000 new clients open one file and allocate one segment | 0.21 to 0.37 s | 0.30 s | 1 s |
+| 2,000 new clients create a file each | 0.15 to 0.20 s | 0.20 s | 1 s |
+| Open, stat and unlink of a 40 TB file (`large`) | 3.6, 0.3 and 4.6 ms | | 100 ms |
+
+Creates and the p99 depend on etcd's commit time. A lone open took 1.4 to 3.4 ms in these runs. When it took 7 ms,
+in a build that differed only in its page size, creates fell to 30,000/s and the p99 rose to 30 ms.
+
+On a busy machine, the longest request of the `failover` phase took 1.6 s when the leader was killed, 2.2 s when it was
+paused and 1.0 s when an etcd member was paused. With 20 million empty files, each metadata directory takes 1.5 GB
+and each etcd directory 0.5 GB.
+
+## The mount, release 0.1.0
+
+The figures in this section are of release 0.1.0, whose mount had no caches, no read-ahead and requests of at most 1 MiB.
+They were measured on one 32-core AMD EPYC virtual machine (Linux 7.3) with 8 storage servers, each on one modelled disk
+(128 MiB/s, 4.5 ms seek, 1 ms flush), while other work kept the load average between 20 and 90. A cell with two
+figures shows two runs.
+
+**The main job.** `tools/mount_benchmark.py main-job --duration-s 10 --mount-count N` runs
+`workloads/main-job-small.toml` from 266 real processes, and then through the library.
+
+| Mounts | Checkpoint, MiB/s | Library, MiB/s | Ratio | Read p99, ms | Library's read p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 4 | 403, 401 | 412, 414 | 98%, 97% | 11.1, 11.7 | 10.6, 11.4 |
+| 1 | 379, 377 | 408, 411 | 93%, 92% | 14.6, 15.7 | 54.0, 16.5 |
+
+One thread serves a mount, and the kernel runs the opens of one file in turn, so 250 writers on one mount
+delay its readers to about the 15 ms target.
+
+**Shares.** `tools/mount_benchmark.py weights` runs two fio jobs, each of 64 writers, on one mount.
+
+| Run | Weight 1, MiB/s | Weight 3, MiB/s | Of their shares |
+| --- | --- | --- | --- |
+| 8 s | 118 | 356 | 100%, 100% |
+| 10 s | 132 | 354 | 109%, 97% |
+| 10 s, load average 70 | 56 | 150 | 109%, 97% |
+
+A job gets its share only if it keeps enough requests in flight: with 32 writers each, the heavier job got 90%.
+
+**One stream**, in MiB/s, from `tools/mount_benchmark.py stream`. Both systems keep two replicas on the same
+kind of block device.
+
+| Command | Durable on | fairfs | ceph-fuse |
+| --- | --- | --- | --- |
+| `dd bs=64K oflag=dsync` | Each write | 18.9, 19.0 | 2.6, 2.5 |
+| `dd bs=1M oflag=dsync` | Each write | 63, 65 | 5.0, 5.0 |
+| `FAIRFS_WRITE_BEHIND=64MiB cp`, `sync` | `sync` | 390, 350 | 218, 187 |
+| `cp`, `sync` | fairfs: each write; Ceph: `sync` | 68, 70 | 181, 177 |
+| `cp` from the mount | | 304, 270 | 36 (one run) |
+
+Without write-behind, `fairfs layout set DIRECTORY --stripe-unit 256KiB` spreads each 1 MiB write over four
+replica groups: one `dd bs=1M` gets 117 MiB/s with it and 73 without.
+
+**IOR and mdtest** (4.1 development version), with 16 ranks split over two mounts. IOR also had
+`-w -r -R -C -G 1`, so another rank verified each byte.
+
+| Command | Write, MiB/s | Read, MiB/s |
+| --- | --- | --- |
+| `ior -a POSIX -t 1m -b 64m -F` | 381, 334 | 546, 502 |
+| `ior -a POSIX -t 64k -b 64k -s 400` | 211, 145 | 388, 304 |
+| `ior -a MPIIO -c -t 1m -b 1m -s 32` | 109 | 287 |
+
+| `mdtest -n 200 -u`, operations/s | Create | Stat | Remove |
+| --- | --- | --- | --- |
+| Files | 1779, 1294 | 8511, 7908 | 2886, 1619 |
+| Directories | 2402, 1810 | 8209, 7767 | 2758, 1649 |
+
+## Simulation, release 0.2.0
+
+20,000 seeds from 5000000 injected 136,006 faults into 13.4 million operations, with no violation, and 5,000 seeds from 7500000 found none either.
+With `--move-pressure`, none of 5,000 seeds from 7400000 has a wrong answer. Two of them (7402024 and 7402937) fail with a read of 4.1 s in a healthy
+cluster: the final check starts about 250 reads at once, and the simulated disks serve under 100 a second each.
+
+## Planted bugs
+
+`--planted-bug NAME` plants a bug from outside, so production code has no fault hooks. A test
+detects each bug. The last two need `--move-pressure`. The counts of the first four are of release 0.1.0.
+
+| Name | How it is planted | Random seeds that detect it |
+| --- | --- | --- |
+| `acknowledge-before-flush` | Disks ignore flushes | 500 of 500 |
+| `acknowledge-one-copy` | The secondary's reply is forged | 498 of 500 |
+| `apply-retry-twice` | Each attempt gets a new request id | 17 of 500 |
+| `read-without-lease` | Lease grants are forged | 6 of 600; the test injects only partitions, and then 12 of 300 |
+| `seal-forgets-range` | A seal's reply loses its last range | 73 of 100 |
+| `seal-does-not-fence` | Writes get the generation of the last seal | 61 of 100 |
