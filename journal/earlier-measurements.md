@@ -290,3 +290,150 @@ detects each bug. The last two need `--move-pressure`. The counts of the first f
 | `read-without-lease` | Lease grants are forged | 6 of 600; the test injects only partitions, and then 12 of 300 |
 | `seal-forgets-range` | A seal's reply loses its last range | 73 of 100 |
 | `seal-does-not-fence` | Writes get the generation of the last seal | 61 of 100 |
+
+## The store
+
+`store_benchmark` runs the store on the reference disk model in virtual time, with commits of 2 MiB and
+2,000 clients. CPU figures are from one core of a 32-core virtual machine.
+
+| Arguments | Result |
+| --- | --- |
+| `stream` (1 GiB disk) | 118.5 MiB/s, where 2 MiB commits allow 120.3; 1.009 bytes written for each byte of data; restart in 0.4 s, or 2.3 s with the longest log |
+| `index --disk-size 20TB` | 2.0 million objects of 8 MiB take 568 MiB (3.3 GiB for 100 TB); restart in 6.5 s of disk time, or 14.6 s with the longest log, plus 2 to 3 s of CPU time |
+| `append` | 307,000 records of 64 KiB for each second of CPU time, with the source in the CPU's cache |
+
+Uniformly random overwrites at 85% full, in the second pass over the data:
+
+| Arguments of `overwrite` | Index | MiB/s | Write amplification |
+| --- | --- | --- | --- |
+| none (64 KiB, 1 GiB disk) | Cached | 16.8 | 3.0 |
+| `--index-cache 512KiB` | 4 times the cache | 1.5 | 4.5 |
+| `--piece-size 4KiB --disk-size 256MiB` | Cached | 6.4 | 5.1 |
+| The same with `--index-cache 7MiB` | About the size of the cache | 4.3 | 7.8 |
+
+The default cache covers about 10 GiB of 64 KiB writes or 0.7 GiB of 4 KiB writes on each disk. Random
+overwrites of a larger set read a page for each write, and for each extent that the cleaner moves.
+
+## Restarts
+
+Percentages of the **modelled** disks' limit on commit ddbe5b4, one run each; the target is 70%. The readers start 2 s after the
+writers in virtual time, and 1 s after them on real processes. The two real columns are from 8-core virtual machines.
+
+| Workload | Virtual time | Real, steal of 106 in all | Real, steal of 307 in all |
+| --- | --- | --- | --- |
+| `read-drift-10ms` | 85 | 88 | 83 |
+| `read-drift-20ms` | 87 | 87 | 77 |
+| `read-file-per-process` | 83 | 81 | **57** |
+| `read-ior` | 85 | 82 | **24** |
+| `read-segmented-both` | 75 | 76 | **61** |
+| `read-segmented-few` | 82 | 73 | **52** |
+| `read-segmented` | **60** | **45** | **29** |
+| `restart-read` | 82 | | |
+| `restart-file-per-process` | 83 | | |
+| `restart-segmented` | 74, slowest request 1.3 s | | |
+
+## Many clients that read the same files
+
+On an 8-core virtual machine with 32 GiB and release 0.2.0, `shared_load` ran 4,000 clients with a mount's lookup and data caches, but no kernel and no read-ahead across files. All read the same files of 1 KiB
+while one is replaced. The target is 1,000 files in 20 s. The leader's thread is the limit, because each client's first open of a file is a transaction.
+
+| Files | Time | Stale reads | The replacement | p99 of another job's open (20 ms) |
+| --- | --- | --- | --- | --- |
+| 100, three runs | **27.8 s** (27.5-28.1) | 0 | 0.32 s (0.23-0.54) | **146 ms** (142-168) |
+| 500, one run | **174 s** | 0 | 0.59 s | **149 ms** |
+
+With 1,000 files the clients need over 32 GiB of memory.
+
+## Scans
+
+One run on commit 9727394, with a steal below 1.
+
+| Command | Files/s | Files for each CPU second of the leader's event loop |
+| --- | --- | --- |
+| `find` after a restart | 263,000 | 310,000 |
+| `find` again | 567,000 | 640,000 |
+| `purge` | 128,000 | 133,000 |
+
+Two jobs with weights 1 and 4 completed 3 and 18 scans in 10 s.
+
+## The leader with leases and moves
+
+| Arguments | Phase | Of one core (25%) | Moves |
+| --- | --- | --- | --- |
+| `64 24 2000 2000 20 12` | Interleaved ranks | 11%; 13% in the busiest second | 0 |
+| `64 24 2000 100 20 12 1` | Ranks with regions, steady | 11% | 0 |
+| | The 6 s in which all segments leave the 24 slow disks | **108%** | 1,670 |
+| | The next 2 s | 25% | 9 |
+
+So a slow server costs the leader about 6 s of CPU, which is 1% of a checkpoint of 10 minutes. Virtual time does not wait for the leader, so real
+moves would take longer.
+
+## Separate machines
+
+The machines were not selected. They share their hosts with others, their processors differ by up to a factor of 2, and
+their traffic passes through tunnels. With 64 servers, steal time was 2 to 4% on the median machine and 17 to 34% on the worst.
+The figures are of commit `88d8ddd`, except for mounts, 16 servers and two of the three library runs, which are of `bc41591`.
+
+## Separate machines under faults
+
+Two runs of 160 s on 64 servers, through the library. Each cell gives a run on a new cluster, then one on a cluster that had
+already run 250 s of this workload. The bandwidth that remains is the healthy limit less 3 disks for the narrow job,
+0.75 for the slow disk and 1 for the destroyed server. Shares count from 3 s after the fault.
+
+| Seconds | Condition | Checkpoint, of what remains (85%) | Slowest checkpoint write, s (3) | p99 of all small reads, ms (100) | Worst share in 10 s (0.8) |
+| --- | --- | --- | --- | --- | --- |
+| 0-20 | None (targets 90% and 20 ms) | 94%, **87%** | 0.7, **3.7** | **23**, **30** | 0.98, 0.97 |
+| 20-45 | A narrow job of the checkpoint's weight on 3 servers | 98%, **36%** | 1.6, **22.5** | 23, 48 | **0.18**, **0.47** |
+| 50-75 | One disk four times slower | 95%, 86% | 1.9, **3.8** | 22, 35 | 0.98, 0.92 |
+| 85-110 | Power loss of a server, restarted after 5 s | 92%, **82%** | 2.0, **5.0** | 29, 43 | 0.99, 0.98 |
+| 110-135 | A server partitioned for 5 s | **70%**, **82%** | **12.0**, **5.3** | **155**, **104** | 0.90, 0.99 |
+| 135-160 | A server destroyed | **82%**, **73%** | **8.7**, **7.6** | **230**, **2,476** | 0.95, 0.94 |
+
+- **Performance falls after two to three minutes at peak, even without a fault.** In a third run, which had only the narrow job
+  and followed three runs of 30 s, seconds 60 to 160 gave **84%** of the limit, writes of up to **6.4 s** and a small-read p99 of **158 ms**.
+  The cause is not known, and the later rows above probably include this effect. It does not appear with all servers on one machine.
+- **A narrow job can stall other jobs' requests until it ends.** In all three runs, 1 MiB reads of the streaming reader of weight 1 waited
+  for up to **25 s**, which is the low share above.
+- The metadata leader used 20% of a core in the first run and 25% in the second, and 38% in its busiest second.
+
+## Power losses on separate machines
+
+Five virtual machines with two disks each, three of them also with metadata and etcd, lost power together ten times, which dropped
+their unsynced writes. Each time four restarted up to 8 s apart, and another one stayed dead until the next power loss, so each round needed
+`fairfs disk accept-loss`. None of 173,803 operations broke a promise, and all 8,777 files read back.
+
+## The cost of security
+
+Measured on a 32-core virtual machine with modelled disks, in three alternating runs each.
+
+| | Disabled | Cluster key | MUNGE user |
+| --- | --- | --- | --- |
+| Checkpoint bandwidth in `main-job-small.toml`, MiB/s | 411-413 | | 408-412 |
+| Opening 4,000 connections to one server (`transport_benchmark --authentication`), s | 0.34-0.37 | 0.51-0.53 | 0.66-0.68 |
+| Capability check, us of CPU per request | none | none | 0.7 |
+
+## Repair
+
+| Arguments | Lost | Largest part on one partner | Time to copy | Multiple of one disk's bandwidth |
+| --- | --- | --- | --- | --- |
+| `64 49152 30 4` | 12.5 GiB | | 4.4 s | 22.7 |
+| `64 32768 30 4` | 8.3 GiB | 512 MiB | 4.4 s | 15.1 |
+| `64 16384 30 4` | 4.1 GiB | 294 MiB | 2.8 s | 11.9 |
+| `64 4096 30 4` | 1.0 GiB | 240 MiB | 2.2 s | 3.8 |
+| `32 1024 85 4 overwrite`; no write fails | 750 MiB | | 2.0 s | 2.9 |
+
+The times start with the copy, 15 s after the failure. A repair takes as long as one disk needs to read the largest part, plus 0.3 to 0.5 s.
+A file gives each partner 256 MiB before it takes the next, so repairs of under about 9 GiB miss the goal of 16. At the first rate, a disk with 10 TB takes an hour.
+In a cluster of fewer than 64 disks half of them are partners.
+
+## The command of the metadata benchmark
+
+`metadata_benchmark` starts three metadata servers and three etcd members on loopback, without authentication, with 64
+simulated disks, and keeps 1,024 operations in flight on 16 connections.
+
+```bash
+build/bin/metadata_benchmark --seconds 2 --phases create stat storm herd
+mkdir /var/tmp/namespace
+build/bin/metadata_benchmark --keep --directory /var/tmp/namespace --files 20000000 --phases populate
+build/bin/metadata_benchmark --keep --directory /var/tmp/namespace --seconds 2 --phases stat stat create storm mknod herd
+```

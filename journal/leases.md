@@ -78,3 +78,17 @@ commits, of which the caller waits for one. The first open of a file on each nod
 The fsx of xfstests, for 40 s each: 7,923 operations alone; 3,533 through io_uring while another mount kept opening the file for
 writing and splicing it; and 16,090 at a fixed size while another mount made 3,114 checked writes to other bytes of the last page. For
 the last I disabled its check for zeros after the end. All passed. Its option `-c` drops the whole machine's page cache.
+
+## The exact rules for silent holders and leaders
+
+The manual gives only their effect. These are the rules of 0.4.0.
+
+Each write's reply has a *stamp*, which states that the leader had not suspended the client at the server's last heartbeat, and how long ago
+that was. The leader suspends a library client that leaves a notice unacknowledged for 0.24 s, and gives up on it 2.4 s later. A client that gets no
+stamp younger than 2 s asks the leader before it acknowledges the write. So writes cost the leader nothing, and such clients send at most
+2,000 polls and keep-alives a second up to 55,000 clients, and 4,700 at 128,000.
+
+| Event | Result |
+| --- | --- |
+| A client reaches no metadata server | It asks up to nine storage servers whether they do, and all if none of those does. Unless more than half of all servers deny that and none confirms it, it is cut off, and its writes and page reads wait. Those servers must be in at least two failure domains, if there are two. After 60 s, they must also include all members of some group; one member relays the question to another that the client cannot reach. A server that has heard no leader since its start, or since the attachment of a restore, does not count. If a server has a newer cluster map, the client fetches it from that server and asks again. |
+| More than half of the storage servers do not hear the leader for 1.2 s, and they are not all in one of several failure domains | The leader expires no session, and ends the contents leases of files that another client writes. Page reads of those files wait. Those leases are never renewed past 2.58 s after most storage servers have heard the leader. The servers are counted in the current cluster map, and in each earlier one that the silent servers may still have. If those are lost for good, drain their disks and restart the leader; sessions expire again 72 s later. |
