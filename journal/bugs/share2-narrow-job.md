@@ -1,4 +1,4 @@
-# SHARE2: a narrow job stalls a wide reader (open)
+# SHARE2: a narrow job stalls a wide reader (fixed)
 
 **Found by** the scaling runs, and reproduced by a model tester: beside a writer of weight 8 on two of twelve servers, reads of a wide reader waited over 20 s.
 
@@ -6,10 +6,10 @@
 gets about twice its share of 3.7 MiB/s, but it has 32 MiB in flight, so its slowest read takes 16 s. With equal weights and half a second of the share in flight, one request in
 eight goes to those disks and takes about 5 s.
 
-**Not fixed.** Two changes were considered. A higher floor on the contended disks takes the narrow job's share: a bound of 2 s needs over a quarter of
+**First ideas.** Two changes were considered. A higher floor on the contended disks takes the narrow job's share: a bound of 2 s needs over a quarter of
 those disks in the first case. Delaying the reader's requests on its other disks spreads the wait evenly, but idles those disks for a job whose processes each use their own.
 
-**Tests.** `OpenBugTest.Share2*`, which are expected to fail. The first has the end-to-end bound that commit 69639da removed.
+
 
 **Failed attempt.** A job whose mean wait was under 0.8 s got a higher floor on a disk where its oldest request had waited over 0.8 s: an even spread of its share, plus 5% to 30% of its per-server share.
 The two tests fell from 7.8 and 14.6 s to at best 3.8 and 9.2 s. With 5%, the two tests of SHARE9 improved (a share of 0.69 for 0.45, a wait of 1.3 s for 16.7 s), and 12 of 48 mixes had
@@ -30,3 +30,8 @@ The change was not adopted, because more jobs missed their share in 320 mixes (`
 | A wait over 2, 5 and 10 s | 87, 17, 14 | 78, 3, 0 |
 
 With the whole floor from 1.2 s on, `RecoveryTest.SharesRecoverAfterServerRestarts` failed. Letting the wait in the client also pay off an admitted request's debt doubled the mixes below 0.8 of the max-min share.
+
+## Fix
+
+Reads avoid the bottleneck, a bounded overdraft admits the gathered requests, and clients delay the others. [gathered-requests.md](../gathered-requests.md) has the design.
+The tests are `WaitTest.StreamingReader*`, `WaitTest.WideOverwriter*` and `FairnessTest.SharesAndAdmittedWaitHoldBehindTwoContendedDisks`.

@@ -9,3 +9,9 @@
 **Test.** `OpenBugTest.Share7SegmentedCheckpointCannotLeaveContendedDisks`, which is expected to fail.
 
 **The scheduler's part.** The other ranks' writes on idle disks keep the job at its maximum debt, so it gets 0.5% of the contended disks. [A higher floor](share2-narrow-job.md) gave 2.3 s, but cost other jobs their share.
+
+## The wait is fixed, the rate is not
+
+With [an overdraft](../gathered-requests.md) the slowest write takes 1.6 s (`WaitTest.SegmentedCheckpoint*`). A rank still needs 16 such writes to finish its unit, and a file
+is complete only with its slowest rank, so the checkpoint gets about half of its 91 MiB/s. The expected failure now shows that writes still wait at those disks after 5 s.
+Moving the rest of a unit was not built: a unit on two groups would not be written atomically.

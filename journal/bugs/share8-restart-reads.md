@@ -18,3 +18,8 @@ The unchanged code has 4 and 41, and 3 and 41 with one constant changed by 0.1%.
 
 **Seed 7 of `RandomMixTest`.** Its worst job is owed 31 requests in a window, and they gather at one disk whose level is about 12% lower than the others'. Unrelated changes of the scheduler
 moved its share to either side of 0.8, down to 0.75, with or without the forgiveness. So the forgiveness is not the cause.
+
+## Narrowed
+
+`LogOrderReader` now reports each read's wait and sends overdue extents at once, and [an overdraft](../gathered-requests.md) admits them. With 0.7 s of the later share in flight the bound
+holds (`WaitTest.Restart*`). With 1 s it does not. Batches of extents use neither the other replica nor the minimum latency.

@@ -119,8 +119,10 @@ void ExtentFetcher::SendLocateRequests(const std::shared_ptr<HandleState>& handl
 }
 
 void ExtentFetcher::FetchBatch(const std::shared_ptr<HandleState>& handle, DiskId disk,
-                               const std::vector<ExtentTable::Entry>& batch) {
-  const RequestTag tag{.job = handle->capability().job, .ordering_key = context_.executor.GetWallTime()};
+                               const std::vector<ExtentTable::Entry>& batch, Duration read_wait) {
+  const RequestTag tag{.job = handle->capability().job,
+                       .ordering_key = context_.executor.GetWallTime() - read_wait,
+                       .client_wait = read_wait};
   if (disks_[disk].in_flight_bytes == 0) disks_[disk].transfer_time = context_.executor.GetTime();
   uint64_t batch_bytes = 0;
   std::vector<ReadExtentsRequest> requests;
@@ -148,9 +150,8 @@ void ExtentFetcher::SendRead(const std::shared_ptr<HandleState>& handle, ReadExt
                              TimePoint start_time) {
   const TimePoint now = context_.executor.GetTime();
   const Address& address = BeginRequest(request.target);
-  request.tag.client_wait = now - start_time;
   request.tag.note = handle->source().notes.BuildNote(now);
-  auto handle_reply = [this, handle, request, start_time](Result<WithPayload<ReadReply>> reply) mutable {
+  auto handle_reply = [this, handle, request, start_time, now](Result<WithPayload<ReadReply>> reply) mutable {
     if (!reply) return ReportProgress(ForwardError(reply));
     if (reply->body.receipt.is_admitted) {
       const Duration latency = context_.executor.GetTime() - start_time;
@@ -159,7 +160,8 @@ void ExtentFetcher::SendRead(const std::shared_ptr<HandleState>& handle, ReadExt
     }
     context_.executor.ScheduleAfter(
         std::clamp<Duration>(reply->body.receipt.retry_delay, 1ms, kRequestTimeout),
-        lifetime_.Guard([this, handle, request, start_time] {
+        lifetime_.Guard([this, handle, request, start_time, now]() mutable {
+          request.tag.client_wait += context_.executor.GetTime() - now;
           SendRead(handle, request, start_time);
           --disks_[request.target.disk].request_count;
         }));

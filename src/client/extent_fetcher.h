@@ -38,9 +38,9 @@ class ExtentFetcher {
 
   // Inserts the extents of `range`, which lies in one segment, and then calls `done` and `on_progress`.
   void LocateRange(const std::shared_ptr<HandleState>& handle, ByteRange range, Task done);
-  // Fills in the data of `batch` from `disk`.
+  // Fills in the data of `batch` from `disk`. An application's read has waited `read_wait` for it.
   void FetchBatch(const std::shared_ptr<HandleState>& handle, DiskId disk,
-                  const std::vector<ExtentTable::Entry>& batch);
+                  const std::vector<ExtentTable::Entry>& batch, Duration read_wait);
 
  private:
   // Sets the epoch of `target`, and counts the request. Returns the address of its disk.

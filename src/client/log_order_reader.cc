@@ -295,24 +295,28 @@ bool LogOrderReader::IsCongested() const { return fetcher_->mean_latency() > kCo
 
 void LogOrderReader::FetchBatches() {
   for (const auto& [disk, state] : fetcher_->disks()) {
-    while (state.in_flight_bytes < (IsCongested() ? 1 : kMaxRefillBytes) && FetchBatch(disk, state)) {
+    while (FetchBatch(disk, state)) {
     }
   }
 }
 
 bool LogOrderReader::FetchBatch(DiskId disk, const ExtentFetcher::DiskState& state) {
+  const TimePoint now = context_.executor.GetTime();
   const bool has_memory = *context_.read_ahead_bytes < context_.options.max_read_ahead_bytes;
+  // An overdue read does not wait for the batches in flight.
+  const bool is_disk_busy = state.in_flight_bytes >= (IsCongested() ? 1 : kMaxRefillBytes);
   const Stream* stream = nullptr;
   ByteRange required_range;
-  bool is_overdue = false;
+  Duration read_wait{};
   for (const PendingRead& read : reads_) {
+    if (is_disk_busy && now - read.start_time <= kMaxBatchingWait) break;
     required_range = {read.cursor, std::min(read.end(), read.stream->located_end)};
     if (!table_.FindUnrequested(disk, required_range)) continue;
     stream = read.stream;
-    is_overdue = context_.executor.GetTime() - read.start_time > kMaxBatchingWait;
+    read_wait = now - read.start_time;
     break;
   }
-  if (stream == nullptr && has_memory && fetcher_->mean_latency() > 0s && !IsCongested()) {
+  if (stream == nullptr && !is_disk_busy && has_memory && fetcher_->mean_latency() > 0s && !IsCongested()) {
     uint64_t min_distance = UINT64_MAX;
     for (const auto& [key, candidate] : streams_) {
       if (!candidate.is_active) continue;
@@ -338,8 +342,10 @@ bool LogOrderReader::FetchBatch(DiskId disk, const ExtentFetcher::DiskState& sta
                           bytes_per_s * ConvertToSeconds(kMaxBatchTime)});
   }
   const uint64_t batch_bytes = std::max(static_cast<uint64_t>(max_bytes), kMinBatchBytes);
+  const bool is_overdue = read_wait > kMaxBatchingWait;
   fetcher_->FetchBatch(stream->handle, disk,
-                       table_.TakeBatch(disk, required_range, has_memory && !is_overdue ? batch_bytes : 0));
+                       table_.TakeBatch(disk, required_range, has_memory && !is_overdue ? batch_bytes : 0),
+                       read_wait);
   return true;
 }
 

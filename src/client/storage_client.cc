@@ -2,6 +2,7 @@
 
 #include "common/backoff.h"
 #include "common/checksum.h"
+#include "scheduler/tuning.h"
 
 namespace fairfs {
 namespace {
@@ -18,6 +19,8 @@ constexpr uint32_t kMaxTimeoutExponent = 5;
 constexpr uint64_t kMinWriteBytesPerSecond = 256 * kKiB;
 constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kChannelLifetime = 10s;
+// Reads avoid a disk for this long after it has reported that it is their job's bottleneck.
+constexpr Duration kBottleneckLifetime = 2s;
 constexpr uint64_t kInitialWindowBytes = 16 * kMiB;
 constexpr uint32_t kMaxCorruptionCount = 4;
 // The servers of a first map that follows the leader's time this soon have had heartbeat replies from that
@@ -81,6 +84,7 @@ void StorageClient::RouteRequest(PendingRequest& pending) {
     const ReadLocation location{request.target.object, request.offset, request.streaming_unit != 0};
     request.target.disk = selector_.SelectReplica(*group, location, pending.avoided_disk, now);
   }
+  AvoidBottleneck(pending, *group, now);
   pending.next_hop = ChooseNextHop(*group, request.target.disk);
   request.target.is_relayed = pending.next_hop != request.target.disk;
   if (request.kind == RequestKind::kDataEnd) return SendAttempt(pending, nullptr);
@@ -93,6 +97,39 @@ void StorageClient::RouteRequest(PendingRequest& pending) {
   pending.state = State::kQueued;
   pending.channel = &channel;
   DrainChannel(channel);
+}
+
+void StorageClient::AvoidBottleneck(PendingRequest& pending, const GroupInfo& group, TimePoint now) {
+  StorageRequest& request = pending.request;
+  pending.may_divert = false;
+  // ReplicaSelector already sends a small read to the replica with the shorter wait.
+  if (request.kind != RequestKind::kRead || IsSmallRead(request) || pending.needs_primary ||
+      pending.failure_count != 0 || !selector_.CanRedirect(group, now))
+    return;
+  const auto other = std::ranges::find_if(group.members, [&](const GroupMember& member) {
+    return member.is_synced && member.disk != request.target.disk;
+  });
+  if (other == group.members.end()) return;
+  const auto is_bottleneck = [&](DiskId disk) {
+    const auto entry = channels_.find(std::pair(request.tag.job, disk));
+    return entry != channels_.end() && now < entry->second.bottleneck_end_time;
+  };
+  const bool is_target_bottleneck = is_bottleneck(request.target.disk);
+  if (is_target_bottleneck == is_bottleneck(other->disk)) {
+    pending.may_divert = !is_target_bottleneck;
+    return;
+  }
+  if (is_target_bottleneck) request.target.disk = other->disk;
+  pending.may_redirect = false;
+}
+
+void StorageClient::RecordBottleneck(Channel& channel) {
+  const TimePoint now = executor_.GetTime();
+  if (std::exchange(channel.bottleneck_end_time, now + kBottleneckLifetime) > now) return;
+  for (const uint64_t id : std::vector(channel.queue.begin(), channel.queue.end())) {
+    PendingRequest& pending = *requests_.at(id);
+    if (pending.state == State::kQueued && pending.may_divert) RouteRequest(pending);
+  }
 }
 
 DiskId StorageClient::ChooseNextHop(const GroupInfo& group, DiskId target) {
@@ -178,8 +215,8 @@ void StorageClient::SendAttempt(PendingRequest& pending, Channel* channel) {
 void StorageClient::SendRead(const Address& address, const PendingRequest& pending, Attempt attempt) {
   const StorageRequest& request = pending.request;
   selector_.RecordReadStart(attempt.disk);
-  const ReadRequest message{request.target,         request.tag,         request.offset, request.length,
-                            request.streaming_unit, pending.may_redirect};
+  const ReadRequest message{request.target,         request.tag,          request.offset,    request.length,
+                            request.streaming_unit, pending.may_redirect, pending.may_divert};
   const Lane lane = request.length < kMinStripeUnit ? Lane::kControl : Lane::kData;
   SendRequest(transport_, address, lane, message, Buffer(), kAttemptTimeout * (1 << pending.timeout_exponent),
               [this, attempt, is_small = IsSmallRead(request)](Result<WithPayload<ReadReply>> reply) {
@@ -289,6 +326,7 @@ void StorageClient::HandleAttemptResult(const Attempt& attempt, Result<AttemptRe
     if (result && (!result->receipt.is_admitted || result->receipt.window_bytes > channel->window_bytes)) {
       channel->window_bytes = result->receipt.window_bytes;
     }
+    if (result && result->receipt.is_bottleneck) RecordBottleneck(*channel);
   }
   if (PendingRequest* pending = FindRequest(attempt.request_id)) {
     --pending->unanswered_count;
@@ -301,7 +339,7 @@ void StorageClient::HandleAttemptResult(const Attempt& attempt, Result<AttemptRe
       --pending->request.write.open_attempt_count;
     }
     if (result && result->is_redirected) {
-      if (is_current) HandleRedirect(*pending);
+      if (is_current) HandleRedirect(*pending, result->receipt.is_bottleneck);
     } else if (result && result->receipt.is_admitted) {
       HandleSuccess(*pending, attempt, std::move(*result));
     } else if (is_current && result) {
@@ -325,10 +363,12 @@ void StorageClient::HandleDeferral(PendingRequest& pending, Channel& channel, Du
   });
 }
 
-void StorageClient::HandleRedirect(PendingRequest& pending) {
-  const ObjectTarget& target = pending.request.target;
-  if (pending.request.streaming_unit != 0) selector_.RecordRedirect(target.object, target.disk);
-  pending.avoided_disk = target.disk;
+void StorageClient::HandleRedirect(PendingRequest& pending, bool is_bottleneck) {
+  if (!is_bottleneck) {
+    const ObjectTarget& target = pending.request.target;
+    if (pending.request.streaming_unit != 0) selector_.RecordRedirect(target.object, target.disk);
+    pending.avoided_disk = target.disk;
+  }
   ++pending.redirect_count;
   RouteRequest(pending);
 }
@@ -346,11 +386,18 @@ void StorageClient::HandleSuccess(PendingRequest& pending, const Attempt& attemp
     }
     selector_.RecordReadReceipt(attempt.disk, result.receipt, executor_.GetTime());
   }
+  TimePoint min_time = TimePoint::min();
   if (request.source != nullptr) {
+    if (request.source->pacer.RecordRequest(executor_.GetTime() - pending.submit_time)) {
+      const Duration min_latency = std::clamp<Duration>(result.receipt.min_latency, 0s, kMaxMinLatency);
+      min_time = request.operation_start_time + min_latency;
+      // The delay must not make the operation miss its deadline.
+      if (min_time + kDeadlineCheckInterval >= request.deadline.time) min_time = TimePoint::min();
+    }
     request.source->RecordReceipt(result.receipt, request.tag.client_wait);
     request.source->statistics.retry_count += pending.attempt_count - pending.redirect_count - 1;
   }
-  CompleteRequest(pending, std::move(result.reply));
+  CompleteRequest(pending, std::move(result.reply), min_time);
 }
 
 void StorageClient::HandleFailure(PendingRequest& pending, Error error) {
@@ -396,13 +443,17 @@ bool StorageClient::HasExpired(const PendingRequest& pending, TimePoint now) {
          (pending.MayHaveTakenEffect() && now - request.write.start_time >= kMaxRetryAge);
 }
 
-void StorageClient::CompleteRequest(PendingRequest& pending, Result<StorageReply> result) {
+void StorageClient::CompleteRequest(PendingRequest& pending, Result<StorageReply> result,
+                                    TimePoint min_time) {
   Channel* blocked_channel = pending.state == State::kQueued ? pending.channel : nullptr;
   WithdrawRequest(pending);
   pending.request.write.may_have_taken_effect = pending.MayHaveTakenEffect();
   auto node = requests_.extract(pending.id);
   if (blocked_channel != nullptr) DrainChannel(*blocked_channel);
-  pending.done(pending.request, std::move(result));
+  if (min_time <= executor_.GetTime()) return pending.done(pending.request, std::move(result));
+  executor_.ScheduleAt(min_time, [owned = std::move(node.mapped()), result = std::move(result)]() mutable {
+    owned->done(owned->request, std::move(result));
+  });
 }
 
 // A server that has started since an estimate was made may have an earlier clock. It refuses a write whose

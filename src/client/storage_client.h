@@ -10,6 +10,7 @@
 #include "client/hedging_policy.h"
 #include "client/lease_client.h"
 #include "client/replica_selector.h"
+#include "client/request_pacer.h"
 #include "client/shard_prober.h"
 #include "common/clock_origin.h"
 #include "scheduler/note_tracker.h"
@@ -19,6 +20,7 @@ namespace fairfs {
 // The scheduling state and statistics of one file handle.
 struct RequestSource {
   NoteTracker notes;
+  RequestPacer pacer;
   FileStatistics statistics;
   // Asked before each attempt of a write, which fails with kCapabilityExpired if this returns false.
   std::function<bool(bool ignores_lost_locks)> may_write;
@@ -102,6 +104,7 @@ class StorageClient {
     absl::btree_set<uint64_t> queue;  // Request ids, which follow the order of submission.
     bool is_paused = false;
     TimePoint use_time;
+    TimePoint bottleneck_end_time = TimePoint::min();  // Until then, reads prefer the other replica.
   };
 
   enum class State : uint8_t { kBackingOff, kQueued, kInFlight };
@@ -124,6 +127,7 @@ class StorageClient {
     uint32_t corruption_count = 0;
     bool needs_primary = false;
     bool may_redirect = false;
+    bool may_divert = false;
     std::optional<DiskId> avoided_disk;
     DiskId next_hop;  // The target, or the member that relays to it.
     std::string last_failure;
@@ -155,6 +159,10 @@ class StorageClient {
 
   PendingRequest* FindRequest(uint64_t id);
   void RouteRequest(PendingRequest& pending);
+  // Sends a read to the other replica if only its target is a bottleneck of its job.
+  void AvoidBottleneck(PendingRequest& pending, const GroupInfo& group, TimePoint now);
+  // Also routes the queued reads again.
+  void RecordBottleneck(Channel& channel);
   // Takes `pending` out of its queue or backoff, or abandons its attempt.
   void WithdrawRequest(PendingRequest& pending);
   void DrainChannel(Channel& channel);
@@ -165,12 +173,14 @@ class StorageClient {
   void AdaptDeliveryWindow(Channel& channel, const Attempt& attempt, bool is_delivered);
   void HandleAttemptResult(const Attempt& attempt, Result<AttemptReply> result);
   void HandleDeferral(PendingRequest& pending, Channel& channel, Duration retry_delay);
-  void HandleRedirect(PendingRequest& pending);
+  void HandleRedirect(PendingRequest& pending, bool is_bottleneck);
   void HandleSuccess(PendingRequest& pending, const Attempt& attempt, AttemptReply result);
   void HandleFailure(PendingRequest& pending, Error error);
   void ScheduleRetry(PendingRequest& pending);
   static bool HasExpired(const PendingRequest& pending, TimePoint now);
-  void CompleteRequest(PendingRequest& pending, Result<StorageReply> result);
+  // Invokes the request's callback, but not before `min_time`.
+  void CompleteRequest(PendingRequest& pending, Result<StorageReply> result,
+                       TimePoint min_time = TimePoint::min());
   void InvalidateClockOrigins();
   void HandleMapChange();
   void ScheduleCheck();

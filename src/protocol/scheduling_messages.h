@@ -36,6 +36,10 @@ struct ServiceReceipt {
   uint64_t cost = 0;          // Application bytes, or more for a seek-bound read.
   Duration queue_time{};      // From admission to dispatch.
   Duration disk_time{};       // From dispatch to completion.
+  // Unless zero, the job's requests gather at some disk. See RequestPacer.
+  Duration min_latency{};
+  // For a read: the job waits much longer at this disk than at its others, so it should use other replicas.
+  bool is_bottleneck = false;
 };
 
 struct JobSettings {

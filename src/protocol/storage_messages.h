@@ -88,7 +88,8 @@ struct ReadReply {
   // over its first `valid_length` bytes. The rest is a hole or lies past the end of the file.
   uint32_t valid_length = 0;
   uint32_t checksum = 0;  // ComputeChecksum of the payload.
-  // The other synced member streams this stripe unit, or this disk is slow. The rest of the reply is empty.
+  // The other synced member streams this stripe unit, or this disk is slow or the job's bottleneck. The reply
+  // has no data.
   bool is_redirected = false;
   uint32_t hole_end = 0;  // In the payload: the end of the last hole within `valid_length`, or 0.
 };
@@ -107,6 +108,7 @@ struct ReadRequest {
   // the units that it streams.
   uint32_t streaming_unit = 0;
   bool may_redirect = false;  // Allows ReadReply::is_redirected.
+  bool may_divert = false;    // Allows it together with ServiceReceipt::is_bottleneck.
 };
 
 struct DataEndReply {

@@ -19,10 +19,15 @@ AdmissionController::AdmissionController(Executor& executor, FairQueue& queue, u
       max_admitted_bytes_(max_admitted_bytes),
       expiry_time_(executor.GetTime()) {}
 
-double AdmissionController::ComputeWaitThreshold() const {
-  const double fill = std::max(queue_.GetQueuedSeconds() / queue_.GetCapacitySeconds(),
-                               admitted_bytes_ / ((1 - kPressureFraction) * max_admitted_bytes_));
-  return kAdmittedSeconds * std::min(1.0, (1 - fill) / kPressureFraction);
+ByteAllowance AdmissionController::ComputeAllowance(const RequestTag& tag, bool is_write, uint64_t bytes) {
+  const double memory_fill = admitted_bytes_ / ((1 - kPressureFraction) * max_admitted_bytes_);
+  const double fill = std::max(queue_.GetQueuedSeconds() / queue_.GetCapacitySeconds(), memory_fill);
+  const double threshold_seconds = kAdmittedSeconds * std::min(1.0, (1 - fill) / kPressureFraction);
+  ByteAllowance allowance = queue_.ComputeAllowance(tag, is_write, bytes, threshold_seconds);
+  // The rest of the memory is for jobs with credit.
+  if (allowance.overdraft_bytes > 0 && memory_fill < 1)
+    allowance.allowed_bytes = std::max(allowance.allowed_bytes, allowance.overdraft_bytes);
+  return allowance;
 }
 
 std::optional<ServiceReceipt> AdmissionController::Admit(const RequestTag& tag, bool is_write,
@@ -53,7 +58,7 @@ std::optional<ServiceReceipt> AdmissionController::ReserveOrDefer(const RequestT
         cohort.bytes -= std::min(cohort.bytes, bytes);
     }
   }
-  const ByteAllowance allowance = queue_.ComputeAllowance(tag, is_write, bytes, ComputeWaitThreshold());
+  const ByteAllowance allowance = ComputeAllowance(tag, is_write, bytes);
   // Older requests have priority for part of the allowance only, because their clients may not return.
   const double held_bytes =
       std::min(older_bytes, std::max(0.0, allowance.allowed_bytes) * (1 - kPressureFraction));
@@ -83,7 +88,7 @@ std::optional<ServiceReceipt> AdmissionController::ReserveOrDefer(const RequestT
 uint64_t AdmissionController::Release(const RequestTag& tag, bool is_write, uint64_t bytes) {
   FAIRFS_CHECK(admitted_bytes_ >= bytes);
   admitted_bytes_ -= bytes;
-  const ByteAllowance allowance = queue_.ComputeAllowance(tag, is_write, bytes, ComputeWaitThreshold());
+  const ByteAllowance allowance = ComputeAllowance(tag, is_write, bytes);
   return std::max(static_cast<uint64_t>(std::clamp<double>(allowance.allowed_bytes, 0, max_admitted_bytes_)),
                   bytes);
 }

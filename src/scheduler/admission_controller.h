@@ -34,7 +34,7 @@ class AdmissionController {
   using Cohorts = absl::btree_map<WallTime, Cohort>;
 
   std::optional<ServiceReceipt> ReserveOrDefer(const RequestTag& tag, bool is_write, uint64_t bytes);
-  double ComputeWaitThreshold() const;
+  ByteAllowance ComputeAllowance(const RequestTag& tag, bool is_write, uint64_t bytes);
   void ExpireCohorts(TimePoint now);
 
   Executor& executor_;

@@ -38,6 +38,22 @@ constexpr Duration kMaxLimitDelay = 2 * kRoundTime;
 // The part of a request's wait in its client that counts towards the disk's lead on the job's limit. With
 // kMaxClientAge, the lead that admitted an old request would fall before that request is served.
 constexpr Duration kMaxLimitedClientAge = 60s;
+// A request that has waited this long counts towards its job's overdraft.
+constexpr double kSlowWaitSeconds = 0.9;
+constexpr double kPromisedWaitSeconds = 2;
+// The time that the deadline leaves for the current turn, unless seeks make a turn longer.
+constexpr double kMinTurnSeconds = 0.1;
+// The queued work may take this multiple of its estimated time.
+constexpr double kEstimateMargin = 1.1;
+
+// Returns the longest wait of the oldest request at which a turn and all queued work can still be done in
+// time.
+Duration ComputeDeadlineWait(double queued_seconds, Duration seek_time) {
+  const double turn_seconds = std::max(kMinTurnSeconds, kQuantumSeekCount * ConvertToSeconds(seek_time));
+  return std::clamp<Duration>(
+      ConvertFromSeconds(kPromisedWaitSeconds - turn_seconds - kEstimateMargin * queued_seconds), 0s,
+      TagQueue::kMaxDeadlineWait);
+}
 
 }  // namespace
 
@@ -166,6 +182,7 @@ Pick FairQueue::PickNext() {
     return oldest ? Pick{.job = oldest->job(), .reason = TurnReason::kDeadline} : Pick{};
   }
   if (now >= suspension_update_time_) UpdateSuspensions(now);
+  tags_.SetDeadlineWait(ComputeDeadlineWait(queued_seconds_, costs_.seek_time));
   preempting_flow_ = static_cast<Flow*>(tags_.FindPreemptingJob());
   if (preempting_flow_ != nullptr)
     return {.job = preempting_flow_->job(),
@@ -218,6 +235,8 @@ uint64_t FairQueue::Charge(JobId job, const Slice& slice) {
   flow.is_reading = !slice.is_write;
   flow.round.seconds += seconds;
   served_seconds_ += seconds;
+  if (flow.GetWaitSeconds(now) >= kSlowWaitSeconds)
+    flow.gathering.round_slow_seconds += std::max(seconds, transfer_seconds);
   if (IsBackgroundJob(job) && flow.head()) {
     const double usual_fraction = job == kRepairJob ? kMinRepairFraction : kMinBackgroundFraction;
     const double min_fraction = slice.has_stalled_writes ? kMinBlockingFraction : usual_fraction;
@@ -288,7 +307,7 @@ ByteAllowance FairQueue::ComputeAllowance(const RequestTag& tag, bool is_write, 
   if (!options_.is_admission_enabled) allowance.cost = std::numeric_limits<double>::infinity();
   const double bytes_per_cost = std::max<double>(bytes, 1) / flow.request_cost;
   return {allowance.cost * bytes_per_cost, (flow.queued_cost + flow.reserved_cost) * bytes_per_cost,
-          allowance.cost_per_s * bytes_per_cost};
+          allowance.cost_per_s * bytes_per_cost, ComputeOverdraftAllowance(flow) * bytes_per_cost};
 }
 
 // A sequential process sends each request to another disk, which learns of the previous ones only from the

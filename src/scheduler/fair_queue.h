@@ -56,6 +56,7 @@ struct ByteAllowance {
   double allowed_bytes = 0;  // Negative while the job's debt alone is too long a wait.
   double queued_bytes = 0;
   double bytes_per_s = 1;
+  double overdraft_bytes = 0;  // If positive, what the job may have queued whatever its debt.
 };
 
 struct TurnCounters {
@@ -93,6 +94,9 @@ class FairQueue {
   // Counts `bytes` as queued until they arrive or the round ends. A negative value takes that back.
   void ReserveBytes(JobId job, bool is_write, int64_t bytes);
   void RecordDeferral(JobId job, Duration client_wait, Duration retry_delay);
+  // These are for ServiceReceipt::is_bottleneck and ServiceReceipt::min_latency.
+  bool IsBottleneck(JobId job) const;
+  Duration GetMinLatency(JobId job) const;
   // Returns the disk time of all queued requests, except those of background jobs.
   double GetQueuedSeconds() const { return queued_seconds_; }
   // Returns the disk time that the disk has recently shown that it can take on.
@@ -133,6 +137,9 @@ class FairQueue {
   void PlanSuspensions(TimePoint now);
   // Suspends and resumes jobs as the plan requires at `now`.
   void UpdateSuspensions(TimePoint now);
+  // Returns the cost for ByteAllowance::overdraft_bytes.
+  double ComputeOverdraftAllowance(const Flow& flow) const;
+  void UpdateOverdrafts(TimePoint now);
 
   Executor& executor_;
   const SchedulerOptions options_;

@@ -55,6 +55,7 @@ Flow& FairQueue::ListFlow(JobId job, TimePoint now) {
     RecordRequestSize(flow, /*is_write=*/true,
                       costs_.streaming_bytes_per_s * ConvertToSeconds(costs_.slice_time));
   flow.average = {};
+  flow.gathering = {};
   flow.coscheduling = {};
   flow.is_suspended = false;
   flow.disk_phase = ConvertToFraction(executor_.GenerateRandom());
@@ -122,9 +123,13 @@ UsageList FairQueue::CloseRound() {
   const double seconds = ConvertToSeconds(closed_round_time_);
   const double decay = ComputeDecay(closed_round_time_, kAverageTime);
 
+  UpdateOverdrafts(now);
+  const auto claiming_count =
+      std::ranges::count_if(active_flows_, [](const Flow* flow) { return IsClaimingMore(*flow); });
   UsageList usage;
   queued_seconds_ = 0;
   for (Flow* flow : active_flows_) {
+    const bool is_contended = claiming_count > (IsClaimingMore(*flow) ? 1 : 0);
     FlowUse round = std::exchange(flow->round, {});
     if (flow->head()) round.backlog_seconds += ConvertToSeconds(now - std::exchange(flow->backlog_time, now));
     // The allocation must know of a new backlogged job after its first round.
@@ -153,7 +158,9 @@ UsageList FairQueue::CloseRound() {
          .entitled_cost_per_s = static_cast<float>(entitled_cost_per_s),
          .wait_cost_per_s = static_cast<float>(std::exchange(flow->round_wait_cost, 0) / seconds),
          .disk_count = 1,
-         .backlogged_disk_count = flow->average.backlog_seconds > kMinBackloggedFraction ? 1U : 0U});
+         .backlogged_disk_count = flow->average.backlog_seconds > kMinBackloggedFraction ? 1U : 0U,
+         .contended_disk_count = is_contended ? 1U : 0U,
+         .min_latency_s = static_cast<float>(flow->gathering.min_latency_seconds)});
     flow->coscheduling.CloseRound(closed_round_time_, round.backlog_seconds, executor_.GetWallTime(),
                                   usage.back());
   }
@@ -226,6 +233,12 @@ void FairQueue::SetClusterUsage(const UsageList& usage, uint32_t cluster_disk_co
     const double cost = entry.cost_per_s * ConvertToSeconds(closed_round_time_);
     const double confirmed_cost = flow.estimator.ApplyCounters(cost, entry.disk_count);
     if (cost > 0) flow.disk_phase = ConvertToFraction(executor_.GenerateRandom());
+    flow.gathering.cluster_min_latency_seconds =
+        std::min<double>(entry.min_latency_s, ConvertToSeconds(kMaxMinLatency));
+    flow.cluster_disk_count = flow.cluster_disk_count * decay + entry.disk_count;
+    flow.cluster_contended_disk_count =
+        flow.cluster_contended_disk_count * decay + entry.contended_disk_count;
+    flow.cluster_sample_weight = flow.cluster_sample_weight * decay + 1;
     flow.cluster_cost = flow.cluster_cost * decay + entry.cost_per_s;
     flow.cluster_bytes = flow.cluster_bytes * decay + entry.bytes_per_s;
     flow.cluster_wait_cost = flow.cluster_wait_cost * decay + entry.wait_cost_per_s;

@@ -131,6 +131,18 @@ TEST_F(FairQueueTest, OverdueRequestOvertakesHeavierJob) {
   EXPECT_GT(ServeSlices({kSecond}, 40)[kFirst], 0);
 }
 
+TEST_F(FairQueueTest, DeadlineLeavesTimeForAllQueuedWork) {
+  weights_.SetTable({.jobs = {{.name = "second", .weight = 1000}}});
+  ServeSlices({kFirst, kSecond}, 1000);
+  for (const Duration queued_time : {Duration(100ms), Duration(1s)}) {
+    queue_.SetBacklog(kFirst, Backlog{executor_.GetTime() - 1s});
+    queue_.SetBacklog(kSecond, Backlog{.oldest_arrival_time = executor_.GetTime(),
+                                       .write_bytes = queued_time / kSliceTime * kSliceSize});
+    queue_.Charge(queue_.PickNext().job.value(), {.is_write = true, .device_time = 100ms});  // Ends the turn.
+    EXPECT_EQ(queue_.PickNext().reason == TurnReason::kDeadline, queued_time == 1s);
+  }
+}
+
 TEST_F(FairQueueTest, WaitInTheClientCountsAsAge) {
   for (const auto& [delayed, other] : {std::pair(kFirst, kSecond), std::pair(kSecond, kFirst)}) {
     FairQueue queue(executor_);
@@ -196,6 +208,16 @@ TEST_F(AdmissionTest, LoneJobGetsUnderASecondOfTheDisk) {
   const Duration time = FillAllowance(kFirst);
   EXPECT_GT(time, 500ms);
   EXPECT_LT(time, 1s);
+}
+
+TEST_F(AdmissionTest, OverdraftLeavesMemoryForJobsWithCredit) {
+  ServeSlices({kFirst, kSecond}, 2000);
+  ASSERT_GT(queue_.ComputeAllowance({.job = kFirst}, /*is_write=*/true, kSliceSize, 1).overdraft_bytes,
+            16 * kMiB);
+  AdmissionController admission(executor_, queue_, /*max_admitted_bytes=*/16 * kMiB);
+  uint64_t admitted_bytes = 0;
+  while (!admission.Admit({.job = kFirst}, /*is_write=*/true, 64 * kKiB)) admitted_bytes += 64 * kKiB;
+  EXPECT_LT(admitted_bytes, 14 * kMiB);
 }
 
 TEST_F(AdmissionTest, AllowancesFollowTheWeights) {

@@ -31,6 +31,21 @@ struct FlowAverage : FlowUse {
   }
 };
 
+// A job whose requests gather at this disk has them admitted whatever its debt, and the deadline serves them.
+// Its clients then delay its other requests. See fair_queue_bottleneck.cc.
+struct GatheringState {
+  // The disk time that slow requests have recently taken beyond the job's share.
+  double overdraft_seconds = 0;
+  bool may_overdraw = false;
+  double round_slow_seconds = 0;  // The disk time of slow requests in the open round.
+  // The first and the latest service of a slow request, in a period without a long gap.
+  TimePoint slow_start_time;
+  TimePoint slow_end_time = TimePoint::min();
+  double in_flight_seconds = 0;            // The job's requests in the cluster, in seconds of its share.
+  double min_latency_seconds = 0;          // What this disk asks for.
+  double cluster_min_latency_seconds = 0;  // The highest that any disk asks for.
+};
+
 struct Flow : JobTags {
   using JobTags::JobTags;
 
@@ -69,6 +84,11 @@ struct Flow : JobTags {
   double cluster_cost = 0;
   double cluster_bytes = 0;
   double cluster_wait_cost = 0;
+  double cluster_disk_count = 0;
+  double cluster_contended_disk_count = 0;
+  double cluster_sample_weight = 0;
+
+  GatheringState gathering;
 
   FlowUse round;
   FlowAverage average;

@@ -21,6 +21,8 @@ UsageList MergeUsage(const UsageList& left, const UsageList& right) {
     sum.occupied_disk_count += other->occupied_disk_count;
     sum.protected_disk_count += other->protected_disk_count;
     sum.protected_cost_per_s += other->protected_cost_per_s;
+    sum.contended_disk_count += other->contended_disk_count;
+    sum.min_latency_s = std::max(sum.min_latency_s, other->min_latency_s);
     ++other;
   }
   merged.insert(merged.end(), other, right.end());

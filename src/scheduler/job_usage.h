@@ -20,9 +20,11 @@ struct JobUsage {
   uint32_t disk_count = 0;    // The disks at which the job is active.
   uint32_t backlogged_disk_count = 0;  // Those at which it waits most of the time.
   // For the Coscheduler. The first two are means over the round's time.
-  float occupied_disk_count = 0;   // The disks at which the job has an incomplete request.
-  float protected_disk_count = 0;  // Those at which its competitors are suspended.
-  float protected_cost_per_s = 0;  // The part of `cost_per_s` that it received then.
+  float occupied_disk_count = 0;      // The disks at which the job has an incomplete request.
+  float protected_disk_count = 0;     // Those at which its competitors are suspended.
+  float protected_cost_per_s = 0;     // The part of `cost_per_s` that it received then.
+  uint32_t contended_disk_count = 0;  // The disks at which another job waits most of the time.
+  float min_latency_s = 0;            // The highest that any disk asks for. See ServiceReceipt.
 };
 
 // In increasing order of job id.

@@ -7,10 +7,7 @@
 namespace fairfs {
 namespace {
 
-// Credit and debt are in seconds of the job's share. Each second of a request's wait is worth this much
-// credit.
-constexpr double kAgingFactor = 1.0 / 3;
-// A job that returns from idleness has half of this.
+// Credit and debt are in seconds of the job's share. A job that returns from idleness has half of this.
 constexpr double kMaxCreditSeconds = 0.6;
 // Disks that learn of each other's service too late may serve this many of a job's requests together.
 constexpr double kBurstRequestCount = 2;
@@ -23,12 +20,12 @@ constexpr double kMaxDebtGrowth = 1.25;
 // A job may exceed its share on a disk by this fraction while its debt there is larger than on its other
 // disks.
 constexpr double kForgivenFraction = 0.15;
-// Service that a job receives after a request's admission can put off that request until it has waited this
-// long. The admitted work may then still be ahead of it, and may have been underestimated by a quarter.
-constexpr double kMaxPutOffSeconds = 2 - 1.25 * kAdmittedSeconds;
-constexpr Duration kDeadlineWait = 1500ms;
-// Admission accepts no request of a job with this debt, except through its floor. A wide job that waits for a
-// few disks runs in bursts on its others, and a lower bound would forgive more of each burst.
+// The debt of a job that is owed few requests jumps when another disk serves one. That puts off its admitted
+// requests only until they have waited this long, because they would otherwise fill the disk's capacity.
+constexpr double kMaxPutOffSeconds = 0.85;
+// Admission accepts no request of a job with this debt, except through its floor or an overdraft. A wide job
+// that waits for a few disks runs in bursts on its others, and a lower bound would forgive more of each
+// burst.
 constexpr double kMaxDebtSeconds = 2;
 static_assert(kMaxDebtSeconds >
               (1 + kAgingFactor) * kAdmittedSeconds + kAgingFactor * ConvertToSeconds(kMaxClientAge));
@@ -81,13 +78,12 @@ double JobTags::GetAdmissionOffset(double request_cost, double disk_phase) const
 
 double TagQueue::GetAgedTag(const JobTags& job, TimePoint now) const {
   const QueueHead& head = *job.head_;
-  const double tag = GetTag(job) + head.penalty_seconds * job.tag_per_s_;
+  double tag = GetTag(job) + head.penalty_seconds * job.tag_per_s_;
   if (!head.is_aging) return tag;
   const double wait = ConvertToSeconds(now - head.arrival_time);
-  const double total_wait = wait + ConvertToSeconds(head.client_wait);
-  const double max_lead_seconds = (1 + kAgingFactor) * kMaxPutOffSeconds - wait;
-  return std::min(tag, virtual_time_ + max_lead_seconds * job.tag_per_s_) -
-         kAgingFactor * total_wait * job.tag_per_s_;
+  if (job.GetPacingInterval(job.request_cost_) > 0)
+    tag = std::min(tag, virtual_time_ + ((1 + kAgingFactor) * kMaxPutOffSeconds - wait) * job.tag_per_s_);
+  return tag - kAgingFactor * (wait + ConvertToSeconds(head.client_wait)) * job.tag_per_s_;
 }
 
 void TagQueue::UnindexJob(JobTags& job) {
@@ -247,7 +243,7 @@ TagChoice TagQueue::ChooseJob(TimePoint now) {
     IndexJob(job, now);
   }
   JobTags* first = by_tag_.empty() ? nullptr : by_tag_.begin()->second;
-  if (JobTags* oldest = FindOldestJob(); oldest && oldest->head_->arrival_time + kDeadlineWait <= now)
+  if (JobTags* oldest = FindOldestJob(); oldest && oldest->head_->arrival_time + deadline_wait_ <= now)
     return {oldest, TurnReason::kDeadline};
   if (!by_reservation_.empty() && by_reservation_.begin()->first.first <= now)
     return {by_reservation_.begin()->second, TurnReason::kReservation};
@@ -269,7 +265,7 @@ JobTags* TagQueue::FindPreemptingJob() const {
 
 TimePoint TagQueue::GetRetryTime() const {
   if (by_arrival_.empty()) return TimePoint::max();
-  const TimePoint deadline = by_arrival_.begin()->first.first + kDeadlineWait;
+  const TimePoint deadline = by_arrival_.begin()->first.first + deadline_wait_;
   return by_limit_.empty() ? deadline : std::min(by_limit_.begin()->first.first, deadline);
 }
 

@@ -101,7 +101,7 @@ enum class TurnReason : uint8_t {
   kOrderingKey,  // The oldest striped operation among jobs with nearly the lowest tag.
   kPreemption,   // The interrupted turn continues afterwards.
   kReservation,
-  kDeadline,  // The last resort. Serve the job's oldest request first.
+  kDeadline,  // Serve the job's oldest request first.
 };
 
 struct TagChoice {
@@ -129,6 +129,8 @@ struct Allowance {
 // one.
 class TagQueue {
  public:
+  static constexpr Duration kMaxDeadlineWait = 1500ms;
+
   // Must be followed by SetEntitlement for each job that has a head.
   void StartRound(TimePoint now) {
     aging_time_ = now;
@@ -151,6 +153,8 @@ class TagQueue {
   // Records service on this disk.
   void AdvanceFloor(JobTags& job, double local_cost, TimePoint now);
 
+  // Once the oldest head has waited for `wait`, its job precedes all others.
+  void SetDeadlineWait(Duration wait) { deadline_wait_ = wait; }
   // Returns the job to serve, or none if every job with a head is at its limit or suspended.
   TagChoice ChooseJob(TimePoint now);
   // Advances the virtual time to the lowest tag. Call when the job of ChooseJob starts its turn.
@@ -161,6 +165,10 @@ class TagQueue {
   // Returns when ChooseJob will return a job, or TimePoint::max().
   TimePoint GetRetryTime() const;
   static bool IsAtLimit(const JobTags& job, TimePoint now);
+  // Returns the job's debt in seconds of its share. Credit is negative.
+  double GetDebtSeconds(const JobTags& job) const {
+    return (job.GetWeightTag() - virtual_time_) / job.tag_per_s_;
+  }
   // Returns true if the job's aged tag is not ahead of the virtual time.
   bool IsDue(const JobTags& job, TimePoint now) const;
   // Returns true if a new request of `job` with this penalty would precede the head of `other`.
@@ -188,6 +196,7 @@ class TagQueue {
   // The keys of `by_tag_` follow the aged tags at about `aging_time_`, less the virtual time of that moment.
   TimePoint aging_time_;
   double round_virtual_time_ = 0;
+  Duration deadline_wait_ = kMaxDeadlineWait;
   Index<double> by_tag_;
   Index<TimePoint> by_reservation_;
   Index<TimePoint> by_limit_;  // The jobs at their limit, which are only in this and in `by_arrival_`.

@@ -11,9 +11,14 @@ namespace fairfs {
 inline constexpr Duration kRoundTime = 100ms;
 // The time constant of the averages. A job without activity for this long is idle.
 inline constexpr Duration kAverageTime = 1s;
-// Admission accepts a request whose predicted wait is at most this long, and at most this much work in all.
-// Both together stay below the promised 2 s.
+// Admission accepts a request whose predicted wait is at most this long, and about this much work in all.
 inline constexpr double kAdmittedSeconds = 0.8;
+// Requests that use an overdraft are admitted up to this much work in all.
+inline constexpr double kMaxQueuedSeconds = 1.3;
+// The highest ServiceReceipt::min_latency.
+inline constexpr Duration kMaxMinLatency = 1500ms;
+// Each second of a request's wait is worth this much credit, in seconds of its job's share.
+inline constexpr double kAgingFactor = 1.0 / 3;
 // The part of a request's wait in its client that counts as age.
 inline constexpr Duration kMaxClientAge = 1200ms;
 // Tags that differ by less than this time at a job's share are as good as equal.

@@ -28,12 +28,15 @@ void RequestAdmitter::FinishRequest(ServedDisk& disk, const RequestTag& tag, boo
   const uint64_t window_bytes = disk.admission().Release(tag, is_write, size);
   if (receipt == nullptr) return;
   receipt->window_bytes = window_bytes;
+  receipt->min_latency = disk.queue().GetMinLatency(tag.job);
+  receipt->is_bottleneck = !is_write && disk.queue().IsBottleneck(tag.job);
   recorder_.RecordRequest(tag.job, size, tag.client_wait, admission_time, *receipt);
 }
 
 ReplyCallback<ReadRequest> RequestAdmitter::BeginRead(ServedDisk& disk, const RequestTag& tag, uint64_t size,
                                                       ReplyCallback<ReadRequest> done) {
-  if (const auto deferral = disk.admission().Admit(tag, /*is_write=*/false, size)) {
+  if (auto deferral = disk.admission().Admit(tag, /*is_write=*/false, size)) {
+    deferral->is_bottleneck = disk.queue().IsBottleneck(tag.job);
     done(WithPayload<ReadReply>{{.receipt = *deferral}});
     return nullptr;
   }

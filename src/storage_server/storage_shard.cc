@@ -254,6 +254,8 @@ void StorageShard::RegisterClientHandlers() {
   RegisterGroupHandler<ReadRequest>(
       [this](ServedDisk& disk, GroupReplica& replica, const ReadRequest& request, const Buffer&, auto done) {
         // Otherwise the request could wait for admission at both replicas.
+        if (request.may_divert && disk.queue().IsBottleneck(request.tag.job))
+          return done(WithPayload<ReadReply>{{.receipt = {.is_bottleneck = true}, .is_redirected = true}});
         if (replica.ShouldRedirect(request)) return done(WithPayload<ReadReply>{{.is_redirected = true}});
         if (const Result<void> checked = CheckNotStalled(disk, replica); !checked)
           return done(ForwardError(checked));

@@ -137,7 +137,8 @@ FairnessScenario GenerateMix(uint64_t seed, const MixLimits& limits) {
 
   FairnessScenario scenario{.seed = seed, .has_late_timers = true};
   const uint32_t disk_count = std::lround(draw_log_uniform(limits.min_disk_count, limits.max_disk_count));
-  scenario.disks.assign(disk_count, kDiskProfiles[random() % std::size(kDiskProfiles)]);
+  scenario.disks.assign(disk_count,
+                        limits.disk_model.value_or(kDiskProfiles[random() % std::size(kDiskProfiles)]));
   if (limits.disk_bytes_per_s != 0) {
     for (DiskModel& disk : scenario.disks) disk.bandwidth_bytes_per_s = limits.disk_bytes_per_s;
     scenario.cache_bytes =

@@ -1,6 +1,7 @@
 // The description of a simulated cluster and its jobs.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -63,6 +64,8 @@ struct FairnessScenario {
 };
 
 inline constexpr DiskModel kReferenceDisk;
+inline constexpr DiskModel kNearlineDisk{210 * kMiB, 8ms, 8330us, 8330us};
+inline constexpr DiskModel kFlashDisk{3000 * kMiB, 20us, 20us};
 
 // Returns the weighted max-min allocation in bytes per second, for backlogged jobs on disks that transfer
 // `capacities` bytes per second. A striped writer may spread freely over its disks; a reader may not.
@@ -75,6 +78,7 @@ struct MixLimits {
   uint32_t min_disk_count = 4;
   // If not 0, replaces the disks' bandwidth. A simulation's time and memory are proportional to its bytes.
   uint64_t disk_bytes_per_s = 0;
+  std::optional<DiskModel> disk_model;  // By default, each mix draws one.
 };
 
 // Returns backlogged readers and writers with random weights, widths and request sizes, on random disks.

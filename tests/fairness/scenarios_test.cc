@@ -312,8 +312,7 @@ TEST(FairnessTest, TwentyJobsOfDifferentWidthsGetTheirShares) {
   EXPECT_LT(GetMaxLatency(simulation), 2s);
 }
 
-// All requests of the wide reader gather at the first two disks, so its end-to-end wait conflicts with the
-// shares.
+// The first two disks limit both readers. Each has about 0.5 s of its share in flight.
 TEST(FairnessTest, SharesAndAdmittedWaitHoldBehindTwoContendedDisks) {
   FairnessScenario scenario = MakeScenario(16, {MakeWriter("wide", 1, 96), MakeWriter("narrow", 1, 96)});
   for (FairnessJob& job : scenario.jobs) job.pattern = FairnessPattern::kStreamRead;
@@ -322,6 +321,7 @@ TEST(FairnessTest, SharesAndAdmittedWaitHoldBehindTwoContendedDisks) {
   const MixResult result = MeasureMix(simulation, 10s, 10s, 0);
   EXPECT_GT(result.min_share, 0.95);
   EXPECT_LT(result.max_queue_time, 2s);
+  EXPECT_LT(GetMaxLatency(simulation), 2s);
 }
 
 TEST(FairnessTest, AdmittedWaitHoldsWhenAHeavyJobArrives) {

@@ -63,6 +63,12 @@ int main(int argc, char** argv) {
   app.add_option("--min-disks", limits.min_disk_count)->check(CLI::Range(2, 10000));
   app.add_option("--max-disks", limits.max_disk_count)->check(CLI::Range(2, 10000));
   app.add_option("--max-jobs", limits.max_job_count)->check(CLI::Range(2, 10000));
+  const std::map<std::string, DiskModel> models = {
+      {"reference", kReferenceDisk}, {"nearline", kNearlineDisk}, {"flash", kFlashDisk}};
+  app.add_option_function<std::string>(
+         "--disk-model", [&](const std::string& name) { limits.disk_model = models.at(name); },
+         "By default, each mix draws a model")
+      ->check(CLI::IsMember(models));
   app.add_option("--disk-rate", limits.disk_bytes_per_s,
                  "Replaces the disks' bandwidth, and scales their caches")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));
