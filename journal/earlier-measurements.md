@@ -437,3 +437,30 @@ mkdir /var/tmp/namespace
 build/bin/metadata_benchmark --keep --directory /var/tmp/namespace --files 20000000 --phases populate
 build/bin/metadata_benchmark --keep --directory /var/tmp/namespace --seconds 2 --phases stat stat create storm mknod herd
 ```
+
+## Fairness sweeps
+
+`fairness_sweep` runs the production clients, metadata service and storage servers in virtual time, with late timers, on random mixes of backlogged readers and
+writers with weights up to 1:1,000. It compares each job with the ideal allocation in every 10 s window. Jobs that are owed fewer than 50 requests in a window
+are judged together with those of similar weight. Files rotate twice in a warm-up of 9 s. A mix takes up to several minutes of one core.
+
+```
+build/bin/fairness_sweep --first-seed 50001 --count 500 --max-disks 12 --duration-s 12
+build/bin/fairness_sweep --first-seed 60001 --count 10 --min-disks 1000 --max-disks 1000 --max-jobs 100 --disk-rate 5MiB --duration-s 12
+```
+
+The second command slows the disks to 5 MiB/s, so that a mix fits in about 20 GiB of memory. Both ran with a debt bound of 1.7 s.
+
+| | 500 mixes of 2 to 990 jobs on 4 to 12 servers | 10 mixes on 1,000 servers | Goal |
+| --- | --- | --- | --- |
+| Mixes with a job below 0.8 of both its max-min and its weighted share | **1**, at 0.69 | **1** | 0 |
+| Max-min share of the worst job: median, lowest | 0.92, **0.06** | 0.80, **0.57** | 0.8 |
+| Mixes of up to 100 jobs with one below 0.8 of that | **9** of 328 | **5** | 0 |
+| Larger mixes with one below 0.8 of that | 0 of 172 | | 2% |
+| Mixes in which an admitted request waited over 2 s, warm-up included | **2**; at worst 2.1 s | **2**; at worst 2.4 s | 0 |
+| Mixes in which a job with under 1 s of its share in flight waited over 2 s from end to end | **217** | **9** | 0 |
+| Turns that the last resort decides, in the worst mix | **0.14%** | 0.01% | 0.1% |
+| Throughput against the ideal, median | 1.00 | 0.98 | |
+
+The current scheduler ran 320 mixes with `--first-seed 50001 --max-disks 8 --max-jobs 40 --disk-rate 32MiB --duration-s 12`. None had a job below 0.8 of both shares, or an admitted wait over 2 s.
+In 8, a job was below 0.8 of its max-min share, at worst at 0.45. The wait from end to end was over 2 s in 87, and over 10 s in 14.
