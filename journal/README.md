@@ -1,0 +1,98 @@
+# Journal
+
+One file for each design decision: the problem, the options with their figures, and what failed. Files describe their time;
+the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each bug, mostly named by its id.
+
+## Scheduling
+
+- [Global fairness: what is taken from dmClock and what is changed](dmclock.md)
+- [One tag rule](one-tag-rule.md)
+- [Shares and the 2 s bound together](pacing.md)
+- [Why mixes missed their shares](pacing-light-jobs.md)
+- [The checkpoint among other jobs: anticipation and placement margin](anticipation.md)
+- [Blocking jobs beside a stream](blocking-jobs.md)
+- [A light job kept its excess share of the metadata log](metadata-log-share.md)
+- [The gap between the model and real processes](cpu-scheduling.md)
+- [The baseline](baseline.md)
+
+## Disks and the store
+
+- [Aggregation: what fairfs takes from aIOLi](aioli.md)
+- [The order of a job's queued writes](write-order.md)
+- [Slice size, commit size and the device queue](slice-and-commit-size.md)
+- [The stripe unit, and the log against writes in place](stripe-unit.md)
+- [The store](store.md)
+- [The cleaner](cleaner.md)
+- [Full disks: members reserve space](full-disks.md)
+- [Late disks, blocking I/O and descriptor shortages](disk-access.md)
+
+## Reads
+
+- [Read-ahead and the read cache](read-ahead.md)
+- [What limits the main job, and redirecting short reads](read-redirection.md)
+- [Which replica streams a stripe unit](replica-runs.md)
+- [Restart reads](restart-reads.md)
+- [Readers that follow a writer, and writes that nobody announces](settled-holes.md)
+
+## Replication and placement
+
+- [Replication: versions for each byte instead of a replicated log](replication.md)
+- [The primary forwards, or the client sends both copies](forwarding.md)
+- [Restarts: what a disk can prove about itself](restarts.md)
+- [Bounded repair, lost pieces and tiny extents](repair.md)
+- [Repair placement: partners, sizes and a deferred start](repair-placement.md)
+- [Placement](placement.md)
+- [Movable writes](movable-writes.md)
+- [Slow disks, silent servers and the stall at a failure](slow-and-silent-servers.md)
+
+## Erasure coding and migration
+
+- [The formats of erasure-coded data](chunk-formats.md)
+- [The codec and the code sets](code-sets.md)
+- [The chunk store](chunk-store.md)
+- [The migration protocol, modelled before it is built](migration-protocol.md)
+
+## Metadata
+
+- [The metadata log](metadata-log.md)
+- [Restarting etcd members and metadata servers](consensus-recovery.md)
+- [Bursts of truncations](truncation-bursts.md)
+- [Appends whose client stalls or dies](appends.md)
+- [Leases, and the kernel's pages and size](leases.md)
+- [The leader's steady load from leases](lease-load.md)
+- [Quotas, find and purge, and metadata weights](quotas-and-scans.md)
+- [Access times, set-id bits, links and ACLs](posix-rules.md)
+- [Authentication and capabilities](security.md)
+- [Formats that can grow](extensible-formats.md)
+
+## Clients and the mount
+
+- [The client's data path](client.md)
+- [The event loop, the transport and disk access](transport.md)
+- [The speed of put, get, fsck and repair](commands.md)
+- [The mount: parallel writers of one file](fuse.md)
+- [The kernel's size and pages, second design](kernel-size.md)
+- [Page leases, and sizes by notification](page-leases.md)
+- [io_uring's offsets, and testing the kernel at mount time](kernel-traits.md)
+- [Waiting for the kernel to apply a reply](inode-lock-wait.md)
+- [Large calls and read-ahead through the mount](large-calls.md)
+- [Restarting a mount](mount-restart.md)
+
+## Measurements
+
+- [CPU time on the data path](data-path-cpu.md)
+- [The speed of everyday work](everyday-speed.md)
+- [What broke only at scale](scale.md)
+- [Comparing with Ceph and GlusterFS](peers.md)
+- [Local clusters and the benchmark](local-cluster-and-benchmark.md)
+- [Performance of release 0.1.0](performance-0.1.0.md)
+- [Performance of builds after release 0.1.0](performance-after-0.1.0.md)
+
+## Tests
+
+- [Simulation and fault testing](simulation.md)
+- [Audit of the promises](audit.md)
+- [Newcomer review](review.md)
+- [The scripts of reported bugs](bug-scripts.md)
+- [Flaky tests and their causes](flaky-tests.md)
+- [`test_umount_stores_buffered_data_of_killed_process` failed once](pause-of-servers-in-tests.md)
