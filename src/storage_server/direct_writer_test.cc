@@ -41,5 +41,47 @@ TEST(DirectWriterTest, InterleavedPiecesOfChunksAreWrittenInLongRuns) {
   EXPECT_GT(fraction, 0.75);
 }
 
+// On a full disk the cleaner frees a zone only gradually. Overwrites must neither take all of that, nor wait
+// for the whole zone.
+TEST(DirectWriterTest, ChunksAndOverwritesShareWhatTheCleanerFrees) {
+  constexpr uint64_t kUnitSize = 256 * kKiB;
+  constexpr ObjectId kObject{GroupId{1}, FileId{1}};
+  ManualExecutor executor;
+  const auto device = std::make_shared<SparseDevice>(executor, 2 * kGiB);
+  ASSERT_OK(WaitForResult<std::unique_ptr<Store>>(
+      executor, [&](auto done) { Store::Open(executor, *device, {.zone_size = 32 * kMiB}, std::move(done)); }));
+  EngineFixture fixture(executor, device, {210 * kMiB, 8ms, 8330us, 8330us}, {});
+  Store& store = fixture.engine().GetStore();
+  const Buffer unit = Buffer::CopyFrom(std::string(kUnitSize, '\0'));
+  const uint64_t unit_count = (store.GetUsage().free_bytes - 100 * kMiB) / kUnitSize;
+  uint64_t write_count = 0;
+  TimePoint last_time = executor.GetTime();
+  Duration max_gap{};
+  std::function<void()> write_unit = [&] {
+    const uint64_t index = write_count < unit_count ? write_count : MixBits(write_count) % unit_count;
+    fixture.engine().SubmitWrite({JobId{2}}, /*is_replica=*/false,
+                                 EngineFixture::BuildRecord(kObject, index * kUnitSize, unit, ++write_count),
+                                 unit, [&](const Result<ServiceReceipt>& receipt) {
+                                   EXPECT_OK(receipt);
+                                   max_gap = std::max(max_gap, executor.GetTime() - last_time);
+                                   last_time = executor.GetTime();
+                                   write_unit();
+                                 });
+  };
+  for (int count = 0; count < 16; ++count) write_unit();
+  ASSERT_TRUE(executor.RunUntil([&] { return write_count > unit_count * 5 / 4; }, 1h));
+  max_gap = {};
+  executor.RunFor(10s);
+  const Duration max_gap_without_chunk = std::exchange(max_gap, {});
+  const auto writer = store.GetChunks().CreateChunk(DescribeTestChunk(1, 64 * kMiB), JobId{1}, 0).value();
+  const Buffer piece = Buffer::CopyFrom(std::string(kMaxPieceLength, '\0'));
+  for (uint64_t offset = 0; offset < 64 * kMiB; offset += piece.size())
+    writer->WritePiece(offset, piece, ComputeBlockChecksums(piece.view()), [](const Result<void>&) {});
+  bool is_sealed = false;
+  writer->Seal([&](const Result<void>& result) { is_sealed = result.has_value(); });
+  EXPECT_TRUE(executor.RunUntil([&] { return is_sealed; }, 200s));
+  EXPECT_LT(max_gap, 2 * max_gap_without_chunk);
+}
+
 }  // namespace
 }  // namespace fairfs

@@ -212,6 +212,35 @@ TEST_F(ChunkStoreTest, AllFreeBytesStayUsableWhenChunksOfMixedLifetimesShareZone
   for (const ChunkDescription& chunk : kept) ASSERT_OK(VerifyChunk(chunk));
 }
 
+// A chunk needs a whole zone at once, while each overwrite takes the space as soon as the cleaner frees it.
+TEST_F(ChunkStoreTest, OverwritesOnAFullDiskDoNotStarveAChunk) {
+  constexpr ObjectId kObject{GroupId{1}, FileId{1}};
+  constexpr uint64_t kUnitSize = 16 * kKiB;
+  is_modelled = true;
+  ASSERT_OK(Open());
+  uint64_t unit_count = 0;
+  for (; store->GetUsage().free_bytes >= 4 * kMiB; ++unit_count)
+    ASSERT_OK(Write(kObject, {unit_count * kUnitSize, kUnitSize, {Epoch{1}, 1}}));
+  uint64_t sequence = 1;
+  const auto start_overwrite = [&] {
+    ++sequence;
+    TestWrite write =
+        MakeTestWrite(kObject, {{MixBits(sequence) % unit_count * kUnitSize, kUnitSize, {Epoch{1}, sequence}}});
+    return StartAppend(std::move(write.record), write.payload, [](const Result<void>&) {});
+  };
+  while (sequence < unit_count) ASSERT_OK(start_overwrite());
+
+  const ChunkDescription chunk = DescribeTestChunk(1, kMiB);
+  const std::unique_ptr<ChunkWriter> writer = CreateChunk(chunk);
+  const Buffer data = MakeChunkData(chunk.id, 0, kMiB);
+  writer->WritePiece(0, data, ComputeBlockChecksums(data.view()), [](const Result<void>&) {});
+  bool is_sealed = false;
+  writer->Seal([&](const Result<void>& result) { is_sealed = result.has_value(); });
+  while (!is_sealed && sequence < 2 * unit_count) ASSERT_OK(start_overwrite());
+  ASSERT_TRUE(is_sealed);
+  EXPECT_OK(VerifyChunk(chunk));
+}
+
 TEST_F(ChunkStoreTest, PlannedReadSurvivesDeletionAndReuse) {
   ASSERT_OK(WriteChunk(chunk_));
   const ReadPlan plan = PlanChunkRead(chunk_.id, 0, kBlockSize).value();

@@ -105,6 +105,14 @@ bool SpaceManager::HasSpace(uint64_t payload_size) const {
          (payload_size == 0 || GetProspectiveBytes() >= required_bytes + batch_bytes_);
 }
 
+uint64_t SpaceManager::AddZoneClaim(uint64_t payload_size) const {
+  return payload_size == 0 ? 0 : payload_size + zone_claim_bytes_.value_or(0);
+}
+
+bool SpaceManager::IsBlocked() const {
+  return blocked_payload_size_ || (zone_claim_bytes_ && !HasSpace(context_.geometry.zone_size) && !IsStalled());
+}
+
 bool SpaceManager::IsCheckpointOverdue() const {
   const uint64_t replay_bytes = log_.head_position() - checkpointer_.superblock().replay_start.position;
   return checkpointer_.is_running() &&
@@ -137,44 +145,52 @@ Result<void> SpaceManager::CheckCapacity(uint64_t byte_count) const {
 }
 
 Result<bool> SpaceManager::OpenChunkZone(uint64_t stream) {
-  max_allocation_bytes_ = std::max(context_.geometry.zone_size, kMaxFrameSize);
-  if (Result<bool> can_open = CanAppendReserved(context_.geometry.zone_size); !can_open || !*can_open)
-    return can_open;
+  const uint64_t zone_size = context_.geometry.zone_size;
+  max_allocation_bytes_ = std::max(zone_size, kMaxFrameSize);
+  ScheduleUpdate();
+  const Result<bool> has_space = CheckSpace(zone_size, zone_size);
+  if (!has_space) {
+    zone_claim_bytes_.reset();
+    return has_space;
+  }
+  if (!zone_claim_bytes_) zone_claim_bytes_ = 0;
+  if (!*has_space || AreAppendsPaused()) return false;
   if (zones_.GetFreeBytes() == 0) {
     checkpointer_.ShortenLog();
     return false;
   }
   chunk_zones_.OpenZone(stream);
+  zone_claim_bytes_.reset();
   ResetStallDetection();
-  ScheduleUpdate();
   return true;
 }
 
-Result<bool> SpaceManager::CanAppendReserved(uint64_t payload_size) {
+Result<bool> SpaceManager::CheckSpace(uint64_t payload_size, uint64_t required_bytes) {
   if (const auto& failure = log_.failure()) return tl::unexpected(*failure);
-  bool can_append = HasSpace(payload_size);
-  if (!can_append && IsStalled() &&
-      context_.executor.GetTime() - checkpoint_end_time_ > kStallRetryInterval) {
+  if (HasSpace(required_bytes)) return true;
+  if (IsStalled() && context_.executor.GetTime() - checkpoint_end_time_ > kStallRetryInterval)
     unproductive_checkpoint_count_ = 0;
-  }
-  if (!can_append && IsStalled()) {
-    const uint64_t reserve_bytes = payload_size == 0 ? GetCleanerReserve() : GetReserve(true);
-    if (log_.GetAvailableBytes() < reserve_bytes + payload_size + kFrameAllowance) {
-      return MakeError(ErrorCode::kNoSpace, "the disk is full: cleaning cannot free {} bytes", payload_size);
-    }
-    can_append = true;
-  }
-  if (!can_append && blocked_payload_size_ < payload_size) {
+  if (!IsStalled()) return false;
+  const uint64_t reserve_bytes = payload_size == 0 ? GetCleanerReserve() : GetReserve(true);
+  if (log_.GetAvailableBytes() >= reserve_bytes + payload_size + kFrameAllowance) return true;
+  return MakeError(ErrorCode::kNoSpace, "the disk is full: cleaning cannot free {} bytes", payload_size);
+}
+
+Result<bool> SpaceManager::CanAppendReserved(uint64_t payload_size) {
+  const Result<bool> has_space = CheckSpace(payload_size, AddZoneClaim(payload_size));
+  FAIRFS_RETURN_IF_ERROR(has_space);
+  if (!*has_space && blocked_payload_size_ < payload_size) {
     blocked_payload_size_ = payload_size;
     ScheduleUpdate();
   }
-  if (can_append && !checkpointer_.is_writing_superblock() && !IsCheckpointOverdue()) return true;
+  if (*has_space && !AreAppendsPaused()) return true;
   has_deferred_append_ = true;
   return false;
 }
 
 void SpaceManager::NotifyRecordAppended(uint64_t payload_size, uint64_t frame_size) {
   ++record_count_;
+  if (zone_claim_bytes_) zone_claim_bytes_ = std::min(*zone_claim_bytes_ + payload_size, context_.geometry.zone_size);
   ResetStallDetection();
   const uint64_t growth = 4 * (frame_size - payload_size);
   pending_index_growth_ += growth;
@@ -206,14 +222,13 @@ void SpaceManager::Update() {
     }));
   }
 
-  if (blocked_payload_size_ && (HasSpace(*blocked_payload_size_) || IsStalled()))
+  if (blocked_payload_size_ && (HasSpace(AddZoneClaim(*blocked_payload_size_)) || IsStalled()))
     blocked_payload_size_.reset();
   if (!IsStalled()) StartCleanerIfNeeded();
   checkpointer_.SetCleaning(cleaner_.is_running());
   if (!checkpointer_.is_running()) StartCheckpointIfNeeded();
   checkpointer_.ExtendLogIfNeeded();
-  if (has_deferred_append_ && !blocked_payload_size_ && !checkpointer_.is_writing_superblock() &&
-      !IsCheckpointOverdue()) {
+  if (has_deferred_append_ && !blocked_payload_size_ && !AreAppendsPaused()) {
     has_deferred_append_ = false;
     context_.scheduler->NotifyLogChanged();
   }
@@ -228,7 +243,7 @@ void SpaceManager::StartCleanerIfNeeded() {
       has_spare_time_ && GetProspectiveBytes() < target_bytes + GetUsage().free_bytes / 4 * 3;
   if (cleaner_.is_running() || !(is_needed || is_useful)) return;
   // Nearly full zones are worth copying only if writers wait.
-  const uint64_t max_live_bytes = zone_size - zone_size / (blocked_payload_size_ ? 64 : is_needed ? 10 : 6);
+  const uint64_t max_live_bytes = zone_size - zone_size / (IsBlocked() ? 64 : is_needed ? 10 : 6);
   // Frames that fail this reserve end the run, so a run that starts must be able to copy something.
   const uint64_t reserve_bytes = GetCleanerReserve() + kFrameAllowance;
   const uint64_t spare_bytes = log_.GetAvailableBytes() - std::min(log_.GetAvailableBytes(), reserve_bytes);
@@ -248,7 +263,7 @@ void SpaceManager::StartCheckpointIfNeeded() {
       (index_.objects().has_restored_pages() && HasSpace(0)) ||
       (is_space_low && releasable_bytes >= batch_bytes_ / 2 && !IsStalled())) {
     StartCheckpoint(/*is_full=*/false);
-  } else if (blocked_payload_size_ && !cleaner_.is_running() && index_.GetPendingCount() == 0 &&
+  } else if (IsBlocked() && !cleaner_.is_running() && index_.GetPendingCount() == 0 &&
              (releasable_bytes != 0 || zones_.GetPinnedBytes() == 0)) {
     // Nothing else frees space now. A full checkpoint exposes the zones of the earlier ones to the cleaner.
     if (releasable_bytes == 0) chunk_zones_.CloseStreams();

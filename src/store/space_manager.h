@@ -47,6 +47,13 @@ class SpaceManager final : private Cleaner::Controller {
   // Returns the available bytes plus those that become available without further cleaning.
   uint64_t GetProspectiveBytes() const;
   bool HasSpace(uint64_t payload_size) const;
+  // Adds the claim of a waiting chunk to a nonzero `payload_size`.
+  uint64_t AddZoneClaim(uint64_t payload_size) const;
+  // Returns false if `payload_size` bytes must wait for `required_bytes` of space.
+  Result<bool> CheckSpace(uint64_t payload_size, uint64_t required_bytes);
+  bool AreAppendsPaused() const { return checkpointer_.is_writing_superblock() || IsCheckpointOverdue(); }
+  // Returns true if an append or a chunk waits for space.
+  bool IsBlocked() const;
 
   void Update();
   void StartCleanerIfNeeded();
@@ -81,6 +88,9 @@ class SpaceManager final : private Cleaner::Controller {
   bool is_idle_check_scheduled_ = false;
   bool has_deferred_append_ = false;              // CanAppend has returned false, for any reason.
   std::optional<uint64_t> blocked_payload_size_;  // The largest append that waits for space.
+  // Present while a chunk waits for a zone. Appends must leave this much more space, and each adds its payload
+  // to it. So they share the cleaner's progress with the chunk, and neither starve it nor wait for a whole zone.
+  std::optional<uint64_t> zone_claim_bytes_;
   uint64_t record_count_ = 0;
   uint64_t record_count_at_checkpoint_ = 0;
   uint64_t pending_index_growth_ = 0;  // An upper bound for the records that are not applied yet.
