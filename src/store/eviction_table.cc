@@ -83,11 +83,15 @@ std::span<const EvictionRecord> EvictionTable::ListRecords(const ObjectId& objec
 }
 
 void EvictionTable::AdjustSummary(ObjectSummary& summary) const {
-  for (const auto& [range, version, base, data_end] : ListRecords(summary.object)) {
+  const std::span<const EvictionRecord> records = ListRecords(summary.object);
+  for (const auto& [range, version, base, data_end] : records) {
     summary.data_end = std::max(summary.data_end, data_end);
     const uint64_t hash = MixBits(MixBits(MixBits(base.value) + version.epoch.value) + version.sequence);
     summary.digest += (hash | 1) * (MixBits(range.end) - MixBits(range.begin));
   }
+  // Discarding a hole does not restore the data end that it reset. The records' own data ends are not hashed,
+  // because they depend on the order of holes and later writes.
+  if (!records.empty()) summary.digest += MixBits(summary.data_end);
 }
 
 BaseId EvictionTable::GetRequiredBase(const ObjectId& object, ByteRange range) const {

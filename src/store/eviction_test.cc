@@ -51,6 +51,20 @@ TEST_F(StoreEvictionTest, LaterTruncationEndsTheRetainedDataEnd) {
   EXPECT_EQ(GetSummary().data_end, 0);
 }
 
+// Catch-up discards a truncation that never committed, and then copies only objects whose digests differ.
+TEST_F(StoreEvictionTest, DigestShowsTheDataEndThatADiscardedTruncationRemoved) {
+  ASSERT_OK(Append(MakeEviction(5, 7, kMiB + 200)));
+  const ObjectSummary expected = GetSummary();
+  const Extent hole{10, kMaxFileSize - 10, MakeVersion(6), true};
+  ASSERT_OK(Write(kObject, hole));
+  ASSERT_OK(Append(DiscardRecord{kObject, {hole}}));
+  ASSERT_EQ(GetSummary().data_end, 0);
+  EXPECT_NE(GetSummary().digest, expected.digest);
+  ASSERT_OK(Append(MakeEviction(5, 7, kMiB + 200)));
+  EXPECT_EQ(GetSummary().data_end, expected.data_end);
+  EXPECT_EQ(GetSummary().digest, expected.digest);
+}
+
 TEST_F(StoreEvictionTest, RecordsChangeTheDigestAndAreRemovedWithTheObject) {
   for (const Record& removal : std::vector<Record>{DropObjectRecord{kObject}, DropGroupRecord{kObject.group},
                                                    DeleteFilesRecord{{kObject.file}}}) {
