@@ -48,8 +48,8 @@ Result<BaseRecord> PlanBase(const CodeSetTable& table, BaseRequest request,
   BaseRecord base{.id = request.id, .range = range, .end = range.end, .code = table.code};
   std::erase_if(request.data_ranges, [](ByteRange data) { return data.begin >= data.end; });
   base.data_ranges = MergeRanges(std::move(request.data_ranges), 0, SIZE_MAX);
-  base.has_exact_holes = base.data_ranges.size() <= kMaxDataRangeCount;
-  if (!base.has_exact_holes)
+  base.has_exact_holes = request.has_exact_holes && base.data_ranges.size() <= kMaxDataRangeCount;
+  if (base.data_ranges.size() > kMaxDataRangeCount)
     base.data_ranges = MergeRanges(std::move(base.data_ranges), 0, kMaxDataRangeCount);
   uint64_t data_bytes = 0;
   for (const ByteRange& data : base.data_ranges) data_bytes += data.end - data.begin;

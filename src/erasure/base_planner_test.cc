@@ -71,6 +71,9 @@ TEST_F(BasePlannerTest, StoresHolesOnlyIfThereAreTooMany) {
   base = PlanBase(table_, request, AcceptDisk).value();
   EXPECT_FALSE(base.has_exact_holes);
   EXPECT_EQ(BaseMap(base).ListChunks().front().length, 100 * kMaxDataRangeCount + 20);
+  // The base that replaces this one has few enough ranges, but still stores the zeros.
+  const BaseRequest next_request{BaseId{2}, request.file, base.range, base.data_ranges, base.has_exact_holes};
+  EXPECT_FALSE(PlanBase(table_, next_request, AcceptDisk).value().has_exact_holes);
   request.data_ranges = {{0, 65 * kGiB}};
   EXPECT_ERROR(PlanBase(table_, request, AcceptDisk), ErrorCode::kInvalidArgument);
 }

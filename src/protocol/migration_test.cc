@@ -22,6 +22,10 @@ TEST(SegmentBasesTest, CommitReplacesOnlyWholeOlderBases) {
   EXPECT_ERROR(CommitBase(segment, MakeBase(7, 2, 6)), ErrorCode::kInvalidArgument);
   EXPECT_ERROR(CommitBase(segment, MakeBase(7, 1, 5)), ErrorCode::kInvalidArgument);
   EXPECT_ERROR(CommitBase(segment, MakeBase(4, 1, 3)), ErrorCode::kAlreadyExists);
+  BaseRecord empty = MakeBase(7, 1, 8);
+  empty.data_ranges.clear();
+  empty.sets.set_count = 0;
+  EXPECT_ERROR(CommitBase(segment, empty), ErrorCode::kInvalidArgument);
   EXPECT_EQ(segment, expected);
   EXPECT_EQ(CommitBase(segment, MakeBase(7, 1, 8)).value(), expected.bases);
   EXPECT_EQ(segment.bases, std::vector{MakeBase(7, 1, 8)});
