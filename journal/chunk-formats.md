@@ -54,22 +54,33 @@ A truncation with a higher version than V cancels an eviction's `data_end`. A se
 
 ## What remains to be built
 
-**Migration.** The worker notes each object's version, lists its extents, and calls `PlanBase`; the data ranges must include those of the bases that it replaces.
-The leader issues the `BaseId` from a counter that `SkipIssuedNumbers` raises, checks `ValidateAttempt`, and logs the attempt. Nothing has a metadata key yet.
+[The protocol](migration-protocol.md) has the steps and the rules, and its model is their definition. This section says which of them the records already enforce, and which they leave to the caller.
+
+**Migration.** The worker takes each object's snapshot, once its group has two full copies, and *then* lists the extents and calls `PlanBase`. The data ranges must include those of the
+replaced bases up to their `end`, and `has_exact_holes` must be false if theirs is. The request names the generation and the bases that the worker listed from; `AttemptRecord` does not store those bases.
+The leader compares them, issues the `BaseId` from a counter that `SkipIssuedNumbers` raises, checks `ValidateAttempt` and a trial `CommitBase`, aborts overlapping attempts, and logs the new one.
+It starts none during a truncation. Nothing has a metadata key yet.
 For each code set the worker computes block checksums of what it has read, *then* checks the read's own checksum, calls `EncodeParity`, and uploads.
-The commit checks the generation, each `SealChunkReply::incarnation`, and that no set's `modified_version` exceeds the base's `table_version`; then `CommitBase`.
-The bases that it and `TruncateBases` return become attempts in state `kDeleting`. Delete a replaced base only after its successor's evictions, so that
-every eviction record names chunks that exist. Allocation and truncation must set the segment's floor.
+The commit checks that the attempt is still `kWriting`, each `SealChunkReply::incarnation`, and that no set's `modified_version` exceeds the base's `table_version`.
+`CommitBase` itself refuses only a base without data, a partial overlap, and an id below the floor or an overlapping base.
+The bases that it and `TruncateBases` return become attempts in state `kDeleting` in the same log entry, so an eviction record may name a base that is gone.
+Allocation, truncation and a restore must set the segment's floor.
 
 **Replication.** The store applies `EvictExtentsRecord`, but no request carries it. Catch-up, merges and fsck must copy `Store::ListEvictions`, also after they drop an
-object; the digest already differs until they do. Reads and conditional writes must name `GetKnownBase`, and be refused below `ReadPlan::required_base`.
-`ReadReply` needs a map of unwritten ranges. Nothing expires eviction records: that needs the group floor.
+object or discard a hole; the digest already differs until they do. Reads and conditional writes must name `GetKnownBase`, and be refused below `ReadPlan::required_base`.
+`version_limit` must also count the versions of `ListEvictions`, which a `ReadPlan` lacks. The request table comes before every refusal. `ReadReply` needs a map of unwritten ranges.
 
-**Read path.** `BaseMap::MapFileRange`, `FindChunkMember`, `ReadChunkRequest` rounded to 4 KiB, and `DecodePieces` from the same offsets of other members. Chunks have no
+**Expiry.** Nothing expires eviction records. That needs the protocol's *group* floor, a log position that every object request carries and that new objects inherit. No record
+has it yet, and it is unrelated to `SegmentBases::floor`. The protocol's three conditions for an expiry apply.
+
+**Read path.** `BaseMap::MapFileRange`, `FindChunkMember`, `ReadChunkRequest` rounded to 4 KiB, and `DecodePieces` from the same offsets of other members. The codec pads a short source with zeros,
+so the reader must check each length against `GetChunkLength`. After `kNotFound` it must fetch the layout. Chunks have no
 read-ahead or hints yet, and their reads are not relayed. If `has_exact_holes` is false, a conditional write cannot tell stored zeros from data.
 
 **Pools and repair.** `DiskInfo` has no pool, and no table is stored or sent. Repair is `PlanMemberReplacements`, `BeginMemberReplacement`, `ListChunksRequest` on the set's other members,
-`InspectChunkRequest`, `RebuildPieces`, an upload as `kRepairJob`, and `FinishMemberReplacement`. Drain, `status`, fsck and the periodic scrub do not know chunks.
-An upload can finish after its base was deleted, so collection needs a budgeted scan.
+`InspectChunkRequest`, `RebuildPieces`, an upload as `kRepairJob`, and `FinishMemberReplacement`. The last does not check which disk was filled, so the leader must.
+A disk that has lost log records or was rolled back may lack chunks, and only a listing shows which. Drain, `status`, fsck and the periodic scrub do not know chunks.
+An upload can finish after its base was deleted, so collection needs a budgeted scan. The scan too may delete only what the leader has logged as `kDeleting`.
 
-**Restore.** Descriptions give the base, and the listings give the members of each set. A description has the base's first `end`, so later truncations are known only from the objects.
+**Restore.** Descriptions give the base, and the listings give the members of each set. Adopt bases with k chunks from the newest down, skip overlaps, and adopt none below an eviction record.
+A description has the base's first `end`, so later truncations are known only from the objects.

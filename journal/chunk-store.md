@@ -18,6 +18,10 @@ Only the third was built. If the second access hurts small reads, larger checksu
 - **Streams.** The writer names a stream, because only it knows whether a file fills zones. One stream for each file would open a zone for each of 2,000 per-rank files.
   A disk has one open zone for each 32 zones, up to 64, and a further stream takes over the least recently used one.
 - **The log gives zones back.** It lists 1.5 checkpoint intervals ahead, which is three quarters of a small disk, and chunks cannot use those zones. When none is free, it keeps a quarter of the available space.
+- **A waiting chunk claims half of what the cleaner frees.** It needs a whole zone, so on a full disk it at first lost to every overwrite: 9,477 passed it, and it never got one.
+  In the engine, blocked overwrites instead waited for the whole zone. Now each append raises the space that later ones must leave by its own size. On a modelled disk with
+  32 MiB zones, the longest gap between overwrites is 0.34 s alone, was 1.09 s beside a chunk, and is 0.49 s; the chunk takes 13.9 s instead of 11.6 s. The claim alone
+  left 1.14 s: a waiting chunk must also not make the cleaner urgent.
 - **A seal may replace a chunk only with the same content**, judged by a digest that survives the loss of the index page. That is all that repair needs.
 
 `chunk_benchmark` opens a 20 TB reference disk with tiny chunks, whose rows are like those of large ones. With 10,000 chunks that takes 0.5 s of disk time, 0.2 s of CPU time and 12 MiB;
@@ -29,6 +33,9 @@ The model test missed a planted omission of the seal's flush for 11 of its 12 se
 
 An eviction could have been a third kind of extent, which catch-up would copy without new code. But an extent has no room for the base, and its layout is fixed in three formats. The
 records are therefore a fourth table. A large eviction stores its record first and drops 8,192 extents in each task, so no reader sees a hole.
+
+A truncation resets a record's data end for good, but catch-up discards truncations that never committed. The digest therefore covers the object's data end. At first it
+did not, so the two copies looked equal while one had a smaller size.
 
 ## Not done
 
