@@ -80,7 +80,7 @@ read-ahead or hints yet, and their reads are not relayed. If `has_exact_holes` i
 **Pools and repair.** `DiskInfo` has no pool, and no table is stored or sent. Repair is `PlanMemberReplacements`, `BeginMemberReplacement`, `ListChunksRequest` on the set's other members,
 `InspectChunkRequest`, `RebuildPieces`, an upload as `kRepairJob`, and `FinishMemberReplacement`. The last does not check which disk was filled, so the leader must.
 A disk that has lost log records or was rolled back may lack chunks, and only a listing shows which. Drain, `status`, fsck and the periodic scrub do not know chunks.
-An upload can finish after its base was deleted, so collection needs a budgeted scan. The scan too may delete only what the leader has logged as `kDeleting`.
+An upload can finish after its base was deleted, so collection needs a budgeted scan. The leader permits a deletion if the attempt is `kDeleting`, or if it has neither the attempt nor the base and no restore is unfinished.
 
 **Restore.** Descriptions give the base, and the listings give the members of each set. Adopt bases with k chunks from the newest down, skip overlaps, and adopt none below an eviction record.
 A description has the base's first `end`, so later truncations are known only from the objects.

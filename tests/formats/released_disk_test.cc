@@ -1,5 +1,6 @@
 #include "common/file_io.h"
 #include "formats/store_description.h"
+#include "store/chunk_harness.h"
 #include "store/format.h"
 
 namespace fairfs {
@@ -19,7 +20,14 @@ class ReleasedDiskTest : public testing::TestWithParam<uint32_t> {
     ASSERT_OK(harness_.Open());
   }
 
-  StoreHarness harness_{kImageSize};
+  std::string DescribeOldObjects() {
+    std::string text;
+    for (const ObjectSummary& summary : harness_.store->ListObjects({}, 1000))
+      text += DescribeObject(harness_, summary, ExtentBounds::kJoined);
+    return text;
+  }
+
+  ChunkHarness harness_{kImageSize};
 };
 
 TEST_P(ReleasedDiskTest, HasWhatItsReleaseRead) {
@@ -30,20 +38,31 @@ TEST_P(ReleasedDiskTest, HasWhatItsReleaseRead) {
 }
 
 TEST_P(ReleasedDiskTest, KeepsItsDataWhileEveryZoneIsCleaned) {
-  const auto describe_old_objects = [&] {
-    std::string text;
-    for (const ObjectSummary& summary : harness_.store->ListObjects({}, 1000))
-      text += DescribeObject(harness_, summary, ExtentBounds::kJoined);
-    return text;
-  };
-  const std::string expected = describe_old_objects();
+  const std::string expected = DescribeOldObjects();
   ASSERT_FALSE(expected.empty());
   constexpr uint64_t kLength = 64 * kKiB;
   for (uint64_t sequence = 1; sequence < 4 * kImageSize / kLength; ++sequence)
     ASSERT_OK(harness_.Write({GroupId{9}, FileId{9}, 1},
                              {MixBits(sequence) % kMiB, kLength, {Epoch{3}, sequence}}));
   ASSERT_OK(harness_.Open());
-  EXPECT_EQ(describe_old_objects(), expected);
+  EXPECT_EQ(DescribeOldObjects(), expected);
+}
+
+TEST_P(ReleasedDiskTest, KeepsItsDataWhileChunksReuseItsFreeZones) {
+  const std::string expected = DescribeOldObjects();
+  constexpr uint64_t kLength = 100'000;
+  for (uint64_t number = 1; number < 3 * kImageSize / kLength; ++number) {
+    const ChunkDescription chunk = DescribeTestChunk(number, kLength);
+    ASSERT_OK(harness_.WriteChunk(chunk));
+    if (number % 50 == 1) {
+      harness_.Close();
+      harness_.image->SimulatePowerLoss(number);
+      ASSERT_OK(harness_.Open());
+    }
+    ASSERT_OK(harness_.VerifyChunk(chunk));
+    ASSERT_OK(harness_.Append(DeleteChunksRecord{.bases = {BaseId{number - 1}}}));
+  }
+  EXPECT_EQ(DescribeOldObjects(), expected);
 }
 
 // Later formats write each page with its parity, and do not rewrite it after a read.
