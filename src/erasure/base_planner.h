@@ -19,7 +19,8 @@ struct BaseRequest {
   FileId file;
   ByteRange range;
   std::vector<ByteRange> data_ranges;  // Inside `range`. They may overlap, and be in any order.
-  bool has_exact_holes = true;  // False if that of a replaced base is, since `data_ranges` then include its zeros.
+  bool has_exact_holes =
+      true;  // False if that of a replaced base is, since `data_ranges` then include its zeros.
 };
 
 // Uses only sets whose disks are all usable. Fails with kUnavailable if those are too few for the data, and

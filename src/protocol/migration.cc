@@ -72,7 +72,8 @@ Result<std::vector<BaseRecord>> CommitBase(SegmentBases& segment, BaseRecord bas
                      segment.floor);
   }
   // A restore finds a base only by its chunks.
-  if (base.data_ranges.empty()) return MakeError(ErrorCode::kInvalidArgument, "base {} has no data_ranges", base.id);
+  if (base.data_ranges.empty())
+    return MakeError(ErrorCode::kInvalidArgument, "base {} has no data_ranges", base.id);
   std::vector<BaseRecord>& bases = segment.bases;
   const auto first = FindFirstEndingAfter(bases, base.range.begin);
   auto last = first;

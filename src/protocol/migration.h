@@ -28,8 +28,8 @@ const BaseRecord* FindBase(const SegmentBases& segment, uint64_t file_offset);
 // Returns the id that a read or a conditional write at `file_offset` names.
 BaseId GetKnownBase(const SegmentBases& segment, uint64_t file_offset);
 
-// Adds the valid `base`, and returns the bases that it replaces. Changes nothing and fails if it has no data or
-// covers only part of another base, or if a truncation or an overlapping base is newer.
+// Adds the valid `base`, and returns the bases that it replaces. Changes nothing and fails if it has no data
+// or covers only part of another base, or if a truncation or an overlapping base is newer.
 Result<std::vector<BaseRecord>> CommitBase(SegmentBases& segment, BaseRecord base);
 // Lowers the ends to `size`, and returns the bases that it removes because their range is past it.
 // `last_issued_id` becomes the floor, so no attempt from before the truncation can commit.

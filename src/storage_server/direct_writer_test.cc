@@ -48,8 +48,9 @@ TEST(DirectWriterTest, ChunksAndOverwritesShareWhatTheCleanerFrees) {
   constexpr ObjectId kObject{GroupId{1}, FileId{1}};
   ManualExecutor executor;
   const auto device = std::make_shared<SparseDevice>(executor, 2 * kGiB);
-  ASSERT_OK(WaitForResult<std::unique_ptr<Store>>(
-      executor, [&](auto done) { Store::Open(executor, *device, {.zone_size = 32 * kMiB}, std::move(done)); }));
+  ASSERT_OK(WaitForResult<std::unique_ptr<Store>>(executor, [&](auto done) {
+    Store::Open(executor, *device, {.zone_size = 32 * kMiB}, std::move(done));
+  }));
   EngineFixture fixture(executor, device, {210 * kMiB, 8ms, 8330us, 8330us}, {});
   Store& store = fixture.engine().GetStore();
   const Buffer unit = Buffer::CopyFrom(std::string(kUnitSize, '\0'));

@@ -131,9 +131,10 @@ class FullDiskRun {
       // The recovery ends at a failed write or flush, as if the power had failed there.
       std::ignore = WaitForResult<void>(harness_.executor, [this](Callback<void> done) {
         harness_.StartOpen(std::move(done));
-        harness_.device->SetFaultInjector([count = Draw(10)](DiskOperation operation, uint64_t, uint64_t) mutable {
-          return operation != DiskOperation::kRead && count-- == 0;
-        });
+        harness_.device->SetFaultInjector(
+            [count = Draw(10)](DiskOperation operation, uint64_t, uint64_t) mutable {
+              return operation != DiskOperation::kRead && count-- == 0;
+            });
       });
       CutPower();
     }

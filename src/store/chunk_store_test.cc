@@ -224,8 +224,8 @@ TEST_F(ChunkStoreTest, OverwritesOnAFullDiskDoNotStarveAChunk) {
   uint64_t sequence = 1;
   const auto start_overwrite = [&] {
     ++sequence;
-    TestWrite write =
-        MakeTestWrite(kObject, {{MixBits(sequence) % unit_count * kUnitSize, kUnitSize, {Epoch{1}, sequence}}});
+    TestWrite write = MakeTestWrite(
+        kObject, {{MixBits(sequence) % unit_count * kUnitSize, kUnitSize, {Epoch{1}, sequence}}});
     return StartAppend(std::move(write.record), write.payload, [](const Result<void>&) {});
   };
   while (sequence < unit_count) ASSERT_OK(start_overwrite());

@@ -110,7 +110,8 @@ uint64_t SpaceManager::AddZoneClaim(uint64_t payload_size) const {
 }
 
 bool SpaceManager::IsBlocked() const {
-  return blocked_payload_size_ || (zone_claim_bytes_ && !HasSpace(context_.geometry.zone_size) && !IsStalled());
+  return blocked_payload_size_ ||
+         (zone_claim_bytes_ && !HasSpace(context_.geometry.zone_size) && !IsStalled());
 }
 
 bool SpaceManager::IsCheckpointOverdue() const {
@@ -190,7 +191,8 @@ Result<bool> SpaceManager::CanAppendReserved(uint64_t payload_size) {
 
 void SpaceManager::NotifyRecordAppended(uint64_t payload_size, uint64_t frame_size) {
   ++record_count_;
-  if (zone_claim_bytes_) zone_claim_bytes_ = std::min(*zone_claim_bytes_ + payload_size, context_.geometry.zone_size);
+  if (zone_claim_bytes_)
+    zone_claim_bytes_ = std::min(*zone_claim_bytes_ + payload_size, context_.geometry.zone_size);
   ResetStallDetection();
   const uint64_t growth = 4 * (frame_size - payload_size);
   pending_index_growth_ += growth;

@@ -88,8 +88,9 @@ class SpaceManager final : private Cleaner::Controller {
   bool is_idle_check_scheduled_ = false;
   bool has_deferred_append_ = false;              // CanAppend has returned false, for any reason.
   std::optional<uint64_t> blocked_payload_size_;  // The largest append that waits for space.
-  // Present while a chunk waits for a zone. Appends must leave this much more space, and each adds its payload
-  // to it. So they share the cleaner's progress with the chunk, and neither starve it nor wait for a whole zone.
+  // Present while a chunk waits for a zone. Appends must leave this much more space, and each adds its
+  // payload to it. So they share the cleaner's progress with the chunk, and neither starve it nor wait for a
+  // whole zone.
   std::optional<uint64_t> zone_claim_bytes_;
   uint64_t record_count_ = 0;
   uint64_t record_count_at_checkpoint_ = 0;

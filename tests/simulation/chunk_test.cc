@@ -204,6 +204,51 @@ TEST_F(ChunkScenario, UploadEndsWithARestartOrItsTimeoutAndItsRequestsMayBeRepea
   EXPECT_EQ(Call(disk, InspectChunkRequest{disk, id}).value().body, creation.description);
 }
 
+TEST_F(ChunkScenario, RepeatedAndReorderedRequestsLeaveTheWholeChunkOrNone) {
+  StartCluster(2);
+  const ChunkId id = GetFirstChunk();
+  const DiskId disk = GetDisk(id);
+  const Buffer data = MakeChunk(id).data;
+  size_t sealed_count = 0;
+  for (int round = 0; round < 40; ++round) {
+    SCOPED_TRACE(round);
+    size_t pending_count = 0;
+    bool is_sealed = false;
+    const auto send_twice = [&]<typename Request>(const Request& request, Duration max_delay,
+                                                  const Buffer& payload = {}) {
+      for (int copy = 0; copy < 2; ++copy, ++pending_count) {
+        executor_->ScheduleAfter(Duration(Draw(max_delay.count())), [&, request, payload] {
+          SendRequest(*transport_, map_.FindDisk(disk)->address, Lane::kData, request, payload, 10s,
+                      [&](const auto& reply) {
+                        is_sealed |= reply && std::is_same_v<Request, SealChunkRequest>;
+                        --pending_count;
+                      });
+        });
+      }
+    };
+    // Two workers upload the same chunk.
+    for (const CreateChunkRequest& creation : {BuildCreation(id), BuildCreation(id)}) {
+      send_twice(creation, 10ms);
+      for (uint64_t offset = 0; offset < data.size(); offset += kPieceLength) {
+        const Buffer piece = data.Slice(offset, std::min(kPieceLength, data.size() - offset));
+        send_twice(WriteChunkRequest{creation.target, {kJob}, offset, ComputeBlockChecksums(piece.view())},
+                   40ms, piece);
+      }
+      send_twice(SealChunkRequest{creation.target}, 40ms);
+    }
+    ASSERT_TRUE(cluster_->scheduler().RunUntil([&] { return pending_count == 0; }, 20s));
+    const Result<CodedPiece> piece = ReadChunk(id);
+    ASSERT_TRUE(is_sealed ? piece && piece->data.view() == data.view()
+                          : IsError(piece, ErrorCode::kNotFound));
+    sealed_count += is_sealed;
+    ASSERT_OK(Call(disk, DeleteChunksRequest{disk, map_.GetIdentity(), {id.base}}));
+    // Abandoned uploads hold their space until the timeout.
+    if (round % 10 == 9) cluster_->scheduler().RunFor(2 * kUploadTimeout);
+  }
+  EXPECT_GT(sealed_count, 8);
+  EXPECT_LT(sealed_count, 40);
+}
+
 TEST_F(ChunkScenario, DamageIsAnErrorUntilTheChunkIsRebuilt) {
   StartCluster(1);
   for (const auto& [id, length] : base_->ListChunks()) ASSERT_OK(UploadChunk(id, MakeChunk(id).data));
