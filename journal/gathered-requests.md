@@ -59,3 +59,26 @@ Similar variants differ by two or three mixes, so only large differences mean an
 
 While the deadline serves in order of arrival, a job with little in flight loses share. Jobs with about 1 s in flight cause that, by filling the queue. Admitting their requests only
 at an age of 0.3 s restored the shares of eight mixes, but four then had a wait over 2 s, at worst 6 s. A likely cause is that a deferral shrinks the client's window to one request.
+
+## Results
+
+The manual has the sweep on new seeds. Its worst mix is seed 810116 on nearline disks, where the deadline decides 44% of the turns; we have not traced it.
+The main job (11 s, one seed, before the last three small changes) writes 2,919 MiB/s, as it did before. Workloads, with three seeds and late timers:
+
+| Workload | Slowest request, s | Wide job, MiB/s | Other job |
+| --- | --- | --- | --- |
+| A reader beside a narrow writer | 1.65 to 1.81 | 131 to 163 | 26 |
+| The same with idle replicas | 1.58 to 2.13 | 105 to 139 | 26 |
+| Two equal readers | 1.85 to 2.22 | 82 to 129 | 29 to 35 |
+| An overwriter | 1.58 to 1.65 | 40 to 51 | 22 to 23 |
+| A segmented checkpoint | 1.55 to 1.57 | 38 to 53 | 26 to 28 |
+| A restart | 1.49 to 2.27 | 35 to 38 | 145 to 146 |
+
+## The previous scheduler's sweeps
+
+```
+build/bin/fairness_sweep --first-seed 50001 --count 320 --max-disks 8 --max-jobs 40 --disk-rate 32MiB --duration-s 12
+```
+
+Before release 0.4.0, no mix had a job below 0.8 of both its max-min and its weighted share, or an admitted wait over 2 s. In **8**, a job was below 0.8 of its max-min share, at worst at 0.45.
+The wait from end to end was over 2 s in **87**, and over 10 s in **14**. [Earlier sweeps](../journal/earlier-measurements.md#fairness-sweeps) had a job below 0.8 of its max-min share in **5** of 10 mixes on 1,000 servers, and a worst share of **0.06** on up to 12.

@@ -22,4 +22,4 @@ moved its share to either side of 0.8, down to 0.75, with or without the forgive
 ## Narrowed
 
 `LogOrderReader` now reports each read's wait and sends overdue extents at once, and [an overdraft](../gathered-requests.md) admits them. With 0.7 s of the later share in flight the bound
-holds (`WaitTest.Restart*`). With 1 s it does not. Batches of extents use neither the other replica nor the minimum latency.
+holds in `WaitTest.Restart*`, and for two of three seeds of the workload (2.3 s for the third). With 1 s it does not. Batches of extents use neither the other replica nor the minimum latency.
