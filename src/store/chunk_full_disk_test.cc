@@ -1,8 +1,7 @@
 // Chunks, overwrites and evictions on a disk that stays full, with power losses at arbitrary tasks.
 #include <list>
-#include <random>
 
-#include "store/chunk_harness.h"
+#include "store/chunk_random_run.h"
 
 namespace fairfs {
 namespace {
@@ -12,14 +11,10 @@ constexpr uint64_t kUnitSize = 32 * kKiB;
 constexpr uint64_t kUnitCount = 3 * kMiB / kUnitSize;
 
 // Every operation stays within the store's free bytes, so each must succeed.
-class FullDiskRun {
+class FullDiskRun : ChunkRandomRun {
  public:
-  explicit FullDiskRun(uint64_t seed) : random_(seed), harness_(16 * kMiB, {}, seed) {
-    harness_.options = {.index_cache_bytes = Choose({1, 20'000, 1'000'000}),
-                        .zone_size = Choose({0, 32 * kKiB, 128 * kKiB, 256 * kKiB}),
-                        .checkpoint_interval_bytes = Choose({0, 64 * kKiB})};
-    harness_.max_latency = Duration(Choose({0, 3'000'000}));
-  }
+  explicit FullDiskRun(uint64_t seed)
+      : ChunkRandomRun(seed, 16 * kMiB, {0, 32 * kKiB, 128 * kKiB, 256 * kKiB}) {}
 
   void Run(int step_count) {
     ASSERT_OK(harness_.Open());
@@ -50,18 +45,6 @@ class FullDiskRun {
     ChunkDescription description;
     std::unique_ptr<ChunkWriter> writer;
   };
-
-  uint64_t Draw(uint64_t limit) { return random_() % limit; }
-  uint64_t Choose(std::initializer_list<uint64_t> values) { return values.begin()[Draw(values.size())]; }
-
-  Callback<void> ExpectSuccess(Task on_success = [] {}) {
-    ++pending_count_;
-    return [this, on_success = std::move(on_success)](const Result<void>& result) mutable {
-      EXPECT_OK(result);
-      --pending_count_;
-      on_success();
-    };
-  }
 
   void WritePiece(Upload& upload, uint64_t offset) {
     const uint64_t length = std::min(kMaxPieceLength, GetTestChunkLength(upload.description) - offset);
@@ -177,24 +160,14 @@ class FullDiskRun {
     }
   }
 
-  std::mt19937_64 random_;
-  ChunkHarness harness_;
   std::map<ChunkId, ModelChunk> chunks_;
   std::list<Upload> uploads_;
   std::array<uint64_t, kUnitCount> acknowledged_sequences_{};
   std::vector<EvictionRecord> acknowledged_evictions_;
-  uint64_t pending_count_ = 0;
-  uint64_t last_number_ = 0;
 };
 
-// GoogleTest's --gtest_shuffle with --gtest_repeat or --gtest_random_seed selects further seeds.
 TEST(ChunkFullDiskTest, EveryOperationWithinTheFreeBytesSucceedsAndSurvivesPowerLoss) {
-  const uint64_t first_seed =
-      GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * 100 : 0;
-  for (uint64_t seed = first_seed; seed < first_seed + 4 && !HasFailure(); ++seed) {
-    SCOPED_TRACE(seed);
-    FullDiskRun(seed).Run(2000);
-  }
+  RunSeeds<FullDiskRun>(/*seed_count=*/4, /*step_count=*/2000);
 }
 
 }  // namespace

@@ -1,10 +1,9 @@
 // Concurrent chunk writers, deletions, object writes, crashes and power loss, checked against a reference
 // model.
 #include <list>
-#include <random>
 #include <set>
 
-#include "store/chunk_harness.h"
+#include "store/chunk_random_run.h"
 
 namespace fairfs {
 namespace {
@@ -13,14 +12,9 @@ constexpr ObjectId kObject{GroupId{1}, FileId{1}};
 constexpr uint64_t kUnitSize = 20 * kKiB;
 constexpr uint64_t kUnitCount = 20;
 
-class RandomRun {
+class RandomRun : ChunkRandomRun {
  public:
-  explicit RandomRun(uint64_t seed) : random_(seed), harness_(12 * kMiB, {}, seed) {
-    harness_.options = {.index_cache_bytes = Choose({1, 20'000, 1'000'000}),
-                        .zone_size = Choose({0, 32 * kKiB, 128 * kKiB}),
-                        .checkpoint_interval_bytes = Choose({0, 64 * kKiB})};
-    harness_.max_latency = Duration(Choose({0, 3'000'000}));
-  }
+  explicit RandomRun(uint64_t seed) : ChunkRandomRun(seed, 12 * kMiB, {0, 32 * kKiB, 128 * kKiB}) {}
 
   void Run(int step_count) {
     ASSERT_OK(harness_.Open());
@@ -50,18 +44,6 @@ class RandomRun {
     std::unique_ptr<ChunkWriter> writer;
     std::vector<ByteRange> remaining_pieces;
   };
-
-  uint64_t Draw(uint64_t limit) { return random_() % limit; }
-  uint64_t Choose(std::initializer_list<uint64_t> values) { return values.begin()[Draw(values.size())]; }
-
-  Callback<void> ExpectSuccess(Task on_success = [] {}) {
-    ++pending_count_;
-    return [this, on_success = std::move(on_success)](const Result<void>& result) mutable {
-      EXPECT_OK(result);
-      --pending_count_;
-      on_success();
-    };
-  }
 
   void BeginUpload() {
     if (uploads_.size() >= 4) return;
@@ -139,24 +121,14 @@ class RandomRun {
     ASSERT_EQ(unit_versions, unit_versions_);
   }
 
-  std::mt19937_64 random_;
-  ChunkHarness harness_;
   std::map<ChunkId, ModelChunk> chunks_;
   std::multiset<ChunkId> sealing_ids_;
   std::map<uint64_t, Version> unit_versions_;
   std::list<Upload> uploads_;
-  uint64_t pending_count_ = 0;
-  uint64_t last_number_ = 0;
 };
 
-// GoogleTest's --gtest_shuffle with --gtest_repeat or --gtest_random_seed selects further seeds.
 TEST(ChunkModelTest, MatchesModelAcrossCrashes) {
-  const uint64_t first_seed =
-      GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * 100 : 0;
-  for (uint64_t seed = first_seed; seed < first_seed + 12 && !HasFailure(); ++seed) {
-    SCOPED_TRACE(seed);
-    RandomRun(seed).Run(1500);
-  }
+  RunSeeds<RandomRun>(/*seed_count=*/12, /*step_count=*/1500);
 }
 
 }  // namespace

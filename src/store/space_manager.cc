@@ -152,7 +152,7 @@ Result<bool> SpaceManager::OpenChunkZone(uint64_t stream) {
   const Result<bool> has_space = CheckSpace(zone_size, zone_size);
   if (!has_space) {
     zone_claim_bytes_.reset();
-    return has_space;
+    return ForwardError(has_space);
   }
   if (!zone_claim_bytes_) zone_claim_bytes_ = 0;
   if (!*has_space || AreAppendsPaused()) return false;
