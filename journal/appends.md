@@ -23,10 +23,19 @@ Each row is a design that we rejected on paper, and has a test in `locking_test.
 | --- | --- | --- |
 | Break any lock that is 2.5 s old | `ENOSPC` takes 3 s, so a full disk would leave a reserved range of zeros (no test) | Renewals |
 | The timeout is no matter of safety, since all writes are conditional | A size that is read after the loss can be the end of another append's head | The holder checks its lease after the query, or asks the leader. Both use monotonic clocks, and a new leader waits a full timeout |
-| Always extend the file to the reserved end | An earlier append that has lost its lock can still take the head, and the range stays as a gap | Such a reservation is *contested*, and keeps the lock until its session ends |
+| Always extend the file to the reserved end | An earlier append that has lost its lock can still take the head, and the range stays as a gap | Such a reservation is *contested*, and keeps the lock for 20 s after its last renewal. After that the gap is [an open bug](bugs/wrong171-contested-reservation-leaves-zeros.md) |
 | A write with an offset just takes the lock | It can take the head in the same way | It names its offset, and is refused |
 | An expiry cancels the reservation | Every pause of 20 s tears a record (WRONG11) | Only a reader that is about to return its zeros cancels it |
 | `fallocate` waits for a round | 20 s behind a dead appender | It writes its last byte, so an append across that byte precedes it or starts again |
+
+A tester and a review found four more faults in the first version:
+
+| Fault | Now |
+| --- | --- |
+| An append whose call had timed out took a new write sequence, for which a reader's round that had begun did not wait. It then filled zeros that the reader had got | It has its own sequence from its start |
+| A contested reservation kept the lock until its session ended, which never happens to a client that reaches the leader | The limit of 20 s. The end of the competitor does not shorten it, because that may have taken the head |
+| The last byte of `fallocate` could cross a truncation, and land in the tail of another append | It is written only in the generation of its size query |
+| The loss of the lock charged the whole reserved range without a quota check | The reservation is checked and charged up to its last segment. So an append that a quota would cut short now fails whole |
 
 `AppendFaultTest` runs three appenders, a reader and `fallocate` under seeded partitions. No byte may change once it was read, and each acknowledged record must be whole.
 

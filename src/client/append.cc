@@ -73,8 +73,7 @@ class Append : public std::enable_shared_from_this<Append> {
     done_ =
         context_.deadlines.Guard<uint64_t>(deadline_, true, "the append is still in progress",
                                            [this, done = std::move(done_)](Result<uint64_t> result) mutable {
-                                             if (!has_ended_)
-                                               background_sequence_ = access_.file->write_lease->BeginWrite();
+                                             if (!has_ended_) is_abandoned_ = true;
                                              done(std::move(result));
                                            });
   }
@@ -175,10 +174,12 @@ class Append : public std::enable_shared_from_this<Append> {
 
   void Finish(Result<uint64_t> result) {
     has_ended_ = true;
-    if (background_sequence_) {
-      access_.file->write_lease->EndWrite(*background_sequence_);
+    if (is_abandoned_) {
+      access_.file->write_lease->EndWrite(write_sequence_);
       // This client's own caches have missed the write too, and only this brings them a notice.
       access_.handle->ReportUnknownOutcome();
+    } else {
+      access_.file->write_lease->ReleaseSequence(write_sequence_);
     }
     lock_->Release();
     done_(std::move(result));
@@ -191,6 +192,8 @@ class Append : public std::enable_shared_from_this<Append> {
   const std::shared_ptr<ByteRange> prefix_;
   const Deadline deadline_;
   const uint64_t lock_loss_count_ = access_.handle->lock_loss_count();
+  // The caller's own sequence ends with `done_`, and a round that has begun does not wait for a later one.
+  const uint64_t write_sequence_ = access_.file->write_lease->BeginWrite();
   uint64_t loss_count_ = 0;  // Of the handle, when the leader last allowed the writes.
   uint64_t generation_ = 0;
   uint64_t offset_ = 0;
@@ -198,7 +201,7 @@ class Append : public std::enable_shared_from_this<Append> {
   bool has_begun_writing_ = false;
   bool may_tail_unit_be_stored_ = false;
   bool has_ended_ = false;
-  std::optional<uint64_t> background_sequence_;  // From WriteLease::BeginWrite.
+  bool is_abandoned_ = false;  // `done_` has run before the end of the append.
   Callback<uint64_t> done_;
 };
 

@@ -28,23 +28,27 @@ class Extension : public std::enable_shared_from_this<Extension> {
         const uint64_t size = snapshot->attributes.size;
         const bool is_in_last_block =
             size < request_.size && size / kMinStripeUnit == request_.size / kMinStripeUnit;
-        is_in_last_block ? WriteLastByte() : SendRequest();
+        is_in_last_block ? WriteLastByte(snapshot->generation) : SendRequest();
       });
     });
   }
 
  private:
-  void WriteLastByte() {
-    lock_->Verify(deadline_, [this, self = shared_from_this()](Result<bool> is_held) {
+  // After a truncation, the byte could lie in the tail of another append.
+  void WriteLastByte(uint64_t generation) {
+    lock_->Verify(deadline_, [this, self = shared_from_this(), generation](Result<bool> is_held) {
       if (!is_held) return Finish(ForwardError(is_held));
       if (!*is_held) return AcquireLock();
       static constexpr char kZero = 0;
       const WriteExtent extent{request_.size - 1, {&kZero, 1}};
       auto finish = [this, self](const Result<void>& written) {
+        if (!written && written.error().code == ErrorCode::kStaleGeneration) return AcquireLock();
         written || written.error().code == ErrorCode::kAlreadyExists ? SendRequest()
                                                                      : Finish(ForwardError(written));
       };
-      StartWrite(access_, {&extent, 1}, deadline_, std::move(finish), WriteCondition());
+      StartHeadFirstWrite(access_, extent,
+                          std::make_shared<HeadFirstWrite>(HeadFirstWrite{.part = AppendPart{generation}}),
+                          deadline_, std::move(finish));
     });
   }
 

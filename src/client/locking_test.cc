@@ -343,30 +343,73 @@ TEST_F(LockingTest, AppendDoesNotUseASizeFromAfterTheLossOfItsLock) {
 }
 
 // If both lost their locks, the first could take the head of a range that the file already covers.
-TEST_F(LockingTest, TwoStalledAppendsLeaveNoGap) {
-  TestClient third(*this, "third");
-  const auto small = Open(first);
-  const auto large = Open(second);
-  const auto last = Open(third);
-  ASSERT_OK(Write(*last, kMiB - 11, "x"));
-  std::set<std::string_view> stalled_hosts = {"first", "second"};
-  drop_message = [&](const Envelope& envelope) {
-    return envelope.type == WriteRequest::kType && stalled_hosts.contains(envelope.source);
-  };
+// The writes of `first` and `second` are lost. The append of `second` has a contested reservation, because
+// that of `first` has the same offset.
+class ContestedAppendTest : public LockingTest {
+ protected:
+  static constexpr uint64_t kInitialSize = kMiB - 10;
+
+  void SetUp() override {
+    LockingTest::SetUp();
+    small = Open(first);
+    large = Open(second);
+    last = Open(third);
+    ASSERT_OK(Write(*last, kInitialSize - 1, "x"));
+    drop_message = [this](const Envelope& envelope) {
+      return envelope.type == WriteRequest::kType && stalled_hosts.contains(envelope.source);
+    };
+    StartAppend(*small, "small");
+    executor.RunFor(1s);
+    StartAppend(*large, record);
+    executor.RunFor(10s);
+  }
+
+  static void StartAppend(FileHandle& file, std::string_view data) {
+    file.Append(data, {kNoTimeout}, [](const Result<uint64_t>& offset) { EXPECT_OK(offset); });
+  }
+
+  // Lets the append of `first` take the head, and returns the number of bytes that were added to the file.
+  uint64_t FinishAppends() {
+    stalled_hosts.erase("first");
+    EXPECT_OK(Close(*small));
+    drop_message = nullptr;
+    EXPECT_OK(Close(*large));
+    EXPECT_OK(Close(*last));
+    return GetSize(third) - kInitialSize;
+  }
+
+  TestClient third{*this, "third"};
   const std::string record = GenerateBytes(100);
-  const auto expect_success = [](const Result<uint64_t>& offset) { EXPECT_OK(offset); };
-  small->Append(std::string_view("small"), {kNoTimeout}, expect_success);
-  executor.RunFor(1s);
-  large->Append(record, {kNoTimeout}, expect_success);
+  std::set<std::string_view> stalled_hosts = {"first", "second"};
+  std::shared_ptr<FileHandle> small;
+  std::shared_ptr<FileHandle> large;
+  std::shared_ptr<FileHandle> last;
+};
+
+TEST_F(ContestedAppendTest, TwoStalledAppendsLeaveNoGap) {
+  StartAppend(*last, "last");
   executor.RunFor(10s);
-  last->Append(std::string_view("last"), {kNoTimeout}, expect_success);
-  executor.RunFor(10s);
+  EXPECT_EQ(FinishAppends(), record.size() + std::string_view("smalllast").size());
+}
+
+TEST_F(ContestedAppendTest, TwoStalledAppendsDelayOthersByAtMost25Seconds) {
+  EXPECT_OK(Wait<uint64_t>(
+      [&](auto done) { last->Append(std::string_view("last"), {25s}, std::move(done)); }));
+  FinishAppends();
+  const std::string contents = Read(*Open(first), kInitialSize, kMiB);
+  for (const std::string_view data : {std::string_view("small"), std::string_view("last"), {record}})
+    EXPECT_NE(contents.find(data), std::string::npos);
+}
+
+// Expected to fail; see journal/bugs/wrong171-contested-reservation-leaves-zeros.md.
+TEST_F(ContestedAppendTest, KnownIssueReservationThatOutlastsASessionLeavesAGap) {
+  isolated_hosts.insert("second");
+  executor.RunFor(2 * kSessionTimeout);
   stalled_hosts.erase("first");
-  ASSERT_OK(Close(*small));
-  drop_message = nullptr;
-  ASSERT_OK(Close(*large));
-  ASSERT_OK(Close(*last));
-  EXPECT_EQ(GetSize(third), kMiB - 10 + record.size() + std::string_view("smalllast").size());
+  ASSERT_OK(Sync(*small));
+  isolated_hosts.clear();
+  const bool has_gap = FinishAppends() != record.size() + std::string_view("small").size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_gap), "has_gap");
 }
 
 TEST_F(LockingTest, ProbableAppendWritesNothingAfterATruncation) {

@@ -182,6 +182,19 @@ TEST_F(DelayedAppendTest, ReaderWaitsForAReservedAppendThatHasOutlastedItsSessio
   EXPECT_TRUE(Read(*reader, 0, long_record.size()) == long_record);
 }
 
+TEST_F(DelayedAppendTest, ReaderWaitsForAnAppendWhoseCallTimesOutDuringTheRound) {
+  const std::string long_record = GenerateBytes(2 * kMiB);
+  DelayWrites([](uint64_t) { return true; });
+  writer->Append(long_record, {.timeout = 14s},
+                 [](const Result<uint64_t>& offset) { EXPECT_ERROR(offset, ErrorCode::kOutcomeUnknown); });
+  executor.RunFor(100ms);
+  CompleteAppend(*reader);
+  FillGapAfter(12s);
+  EXPECT_TRUE(Read(*reader, 0, long_record.size()) == long_record);
+  executor.RunFor(20s);
+  EXPECT_TRUE(Read(*reader, 0, long_record.size()) == long_record);
+}
+
 // `first` has written the head of a long record, and its session has expired.
 class ExpiredAppendTest : public DelayedAppendTest {
  protected:
@@ -341,6 +354,35 @@ TEST_F(DelayedAppendTest, AllocationInsideADelayedAppendIsOrderedWithIt) {
   executor.RunFor(10s);
   const bool is_linearizable = first_size != 1 || GetSize(second) == 1 + record.size();
   EXPECT_TRUE(is_linearizable);
+}
+
+TEST_F(DelayedAppendTest, DelayedAllocationDoesNotTearAnAppendAfterATruncation) {
+  ASSERT_OK(Write(*writer, kMinStripeUnit, "x"));
+  StartDelayedAppend();
+  TestClient third(*this, "third");
+  const auto allocator = Open(third);
+  RefuseCalls(third, WriteRequest::kType, ErrorCode::kUnavailable);
+  std::optional<Result<FileAttributes>> allocated;
+  allocator->Truncate(kMinStripeUnit + 100, /*grow_only=*/true, {kNoTimeout},
+                      [&](Result<FileAttributes> result) { allocated = std::move(result); });
+  ASSERT_TRUE(executor.RunUntil([&] { return third.transport.call_counts[WriteRequest::kType] != 0; }));
+  first.transport.interceptor = nullptr;
+  ASSERT_OK(Close(*writer));
+  ASSERT_OK(Truncate(*reader, 0));
+  // The allocation continues between the head and the tail of the next append.
+  const auto appender = Open(first);
+  DelayWrites([](uint64_t offset) { return offset != 0; });
+  const std::string long_record = GenerateBytes(2 * kMinStripeUnit);
+  std::optional<Result<uint64_t>> offset;
+  appender->Append(long_record, {kNoTimeout}, [&](Result<uint64_t> result) { offset = std::move(result); });
+  executor.RunFor(10s);
+  third.transport.interceptor = nullptr;
+  FillGapAfter(10s);
+  ASSERT_TRUE(executor.RunUntil([&] { return offset && allocated; }));
+  EXPECT_OK(*allocated);
+  EXPECT_OK(*offset);
+  EXPECT_TRUE(Read(*reader, 0, 2 * long_record.size()) == long_record);
+  EXPECT_OK(Close(*allocator));
 }
 
 TEST_F(SettledSizeTest, ReaderWaitsWhileManyClientsHaveWritableHandles) {

@@ -56,6 +56,10 @@ void WriteLease::EndWrite(uint64_t sequence) {
     ++ended_count_;
     Announce();
   }
+  ReleaseSequence(sequence);
+}
+
+void WriteLease::ReleaseSequence(uint64_t sequence) {
   writes_.Complete(sequence);
   while (!write_waiters_.empty() && write_waiters_.front().first <= writes_.completed_below()) {
     Task done = std::move(write_waiters_.front().second);

@@ -27,6 +27,8 @@ class WriteLease : public std::enable_shared_from_this<WriteLease> {
   uint64_t BeginWrite();
   // Starts the announcement, unless the lease is held.
   void EndWrite(uint64_t sequence);
+  // Replaces EndWrite if the write is announced under another sequence.
+  void ReleaseSequence(uint64_t sequence);
   bool HasWritesInFlight() const { return writes_.completed_below() != writes_.next_sequence(); }
   // Runs `done` once the writes that have begun have ended.
   void WaitForWrites(Task done);

@@ -14,19 +14,18 @@ class AppendLeases {
 
   void Renew(FileId file) {
     const TimePoint now = executor_.GetTime();
-    if (now - sweep_time_ >= kAppendLockTimeout) {
+    if (now - sweep_time_ >= kSessionTimeout) {
       sweep_time_ = now;
       absl::erase_if(renewal_times_,
-                     [now](const auto& entry) { return now - entry.second >= kAppendLockTimeout; });
+                     [now](const auto& entry) { return now - entry.second >= kSessionTimeout; });
     }
     renewal_times_[file] = now;
   }
 
-  // An earlier leader may have renewed any lease just before this term.
-  bool HasExpired(FileId file) const {
+  // `timeout` is at most kSessionTimeout. An earlier leader may have renewed any lease just before this term.
+  bool HasExpired(FileId file, Duration timeout = kAppendLockTimeout) const {
     const auto entry = renewal_times_.find(file);
-    return executor_.GetTime() - (entry == renewal_times_.end() ? start_time_ : entry->second) >=
-           kAppendLockTimeout;
+    return executor_.GetTime() - (entry == renewal_times_.end() ? start_time_ : entry->second) >= timeout;
   }
 
  private:

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "metadata/append_leases.h"
 #include "metadata/operations.h"
+#include "metadata/quotas.h"
 
 namespace fairfs {
 namespace {
@@ -39,6 +39,17 @@ bool HasCompetingAppend(Inode& inode, ClientId holder) {
   return inode.has_unlocked_append || std::ranges::any_of(inode.appending_clients, [&](ClientId client) {
            return client != holder && FindDetachedAppend(inode, client) == nullptr;
          });
+}
+
+// Charges the file as the allocation of the segment of byte `end - 1` would. DetachAppend cannot fail, so it
+// then exceeds a quota by no more than a write to that segment can.
+Result<void> ChargeReservation(Transaction& transaction, Inode& inode, uint64_t end) {
+  const uint64_t charged_bytes = (end - 1) / inode.segment_size * inode.segment_size;
+  if (charged_bytes <= inode.charged_bytes) return {};
+  FAIRFS_RETURN_IF_ERROR(CheckQuota(transaction, inode, charged_bytes - inode.charged_bytes + 1));
+  SetChargedBytes(transaction, inode, charged_bytes);
+  StoreInode(transaction, inode);
+  return {};
 }
 
 }  // namespace
@@ -77,11 +88,12 @@ void EndAppend(Transaction& transaction, FileId file, ClientId client) {
   StoreInode(transaction, *inode);
 }
 
-bool MayDetachAppend(Transaction& transaction, FileId file) {
+bool MayDetachAppend(Transaction& transaction, const AppendLeases& leases, FileId file) {
+  if (!leases.HasExpired(file)) return false;
   const auto record = transaction.Get<AppendRecord>(MakeKey(Table::kAppend, file));
   if (!record) return true;
   const Result<Inode> inode = LoadInode(transaction, file);
-  return !record->is_contested && inode &&
+  return (!record->is_contested || leases.HasExpired(file, kSessionTimeout)) && inode &&
          std::ranges::count(inode->detached_appends, false, &DetachedAppend::is_expired) <
              std::ptrdiff_t{kMaxAppendCount};
 }
@@ -136,6 +148,7 @@ Result<AppendReservation> Execute(Operation& operation, const ReserveAppendReque
     return MakeError(ErrorCode::kFileTooLarge, "end {} exceeds {}", request.end, GetMaxSize(*inode));
   if (request.end != 0) {
     if (!is_held || request.generation != inode->generation) return reply;
+    FAIRFS_RETURN_IF_ERROR(ChargeReservation(transaction, *inode, request.end));
     transaction.Put(std::move(key), AppendRecord{client, request.end, HasCompetingAppend(*inode, client)});
     reply.end = request.end;
   } else if (is_held) {

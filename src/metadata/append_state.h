@@ -1,6 +1,7 @@
 // The leader's record of a file's unfinished appends. docs/caching.md describes the protocol.
 #pragma once
 
+#include "metadata/append_leases.h"
 #include "metadata/operation.h"
 
 namespace fairfs {
@@ -12,8 +13,9 @@ Result<void> BeginAppend(Transaction& transaction, FileId file, ClientId client,
 // For the release of the append lock, also if the client has lost that.
 void EndAppend(Transaction& transaction, FileId file, ClientId client);
 
-// Whether the append lock can be taken from its live holder without the risk of a gap in the file.
-bool MayDetachAppend(Transaction& transaction, FileId file);
+// Whether the append lock can be taken from its live holder. A contested reservation may leave a gap in the
+// file, so it keeps the lock for kSessionTimeout after its last renewal.
+bool MayDetachAppend(Transaction& transaction, const AppendLeases& leases, FileId file);
 // For the loss of the append lock. Extends the file to the end of the client's reservation, if it has one, so
 // that later appends start after the range that the client may still write.
 void DetachAppend(Transaction& transaction, FileId file, ClientId client);

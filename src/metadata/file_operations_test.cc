@@ -455,5 +455,23 @@ TEST_F(FileTest, QuotasLimitFilesAndBytes) {
   EXPECT_EQ(quota.file_count, 1);
 }
 
+TEST_F(FileTest, ReservedAppendsCannotExceedAQuota) {
+  TestClient user(cluster, 7, /*has_cluster_key=*/false);
+  const OpenReply first = user.OpenForWriting("a").value();
+  const OpenReply second = user.OpenForWriting("b").value();
+  const uint64_t segment_size = first.file.segment_size;
+  ASSERT_OK(client.Call(SetQuotaRequest{.id = {.value = 7}, .byte_limit = 3 * segment_size}));
+  const auto reserve_append = [&](const OpenReply& open, uint64_t end) {
+    EXPECT_OK(SetLock(user, open, LockMode::kExclusive, 0, UINT64_MAX, LockKind::kAppend));
+    return user.Call(ReserveAppendRequest{.file = open.file.capability.file,
+                                          .handle = open.handle,
+                                          .generation = open.file.generation,
+                                          .end = end});
+  };
+  EXPECT_ERROR(reserve_append(first, 3 * segment_size + 1), ErrorCode::kQuotaExceeded);
+  EXPECT_EQ(reserve_append(first, 3 * segment_size).value().end, 3 * segment_size);
+  EXPECT_ERROR(reserve_append(second, 2 * segment_size), ErrorCode::kQuotaExceeded);
+}
+
 }  // namespace
 }  // namespace fairfs

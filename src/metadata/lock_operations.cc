@@ -87,7 +87,7 @@ void BreakExpiredAppendLock(Operation& operation, const AppendLeases& leases, Fi
                             const HeldLock& requested, LockList& locks) {
   const std::optional<HeldLock> conflict = FindConflict(locks, requested);
   Transaction& transaction = operation.transaction;
-  if (!conflict || !leases.HasExpired(file) || !MayDetachAppend(transaction, file)) return;
+  if (!conflict || !MayDetachAppend(transaction, leases, file)) return;
   DetachAppend(transaction, file, conflict->client);
   std::erase_if(locks, [&](const HeldLock& held) {
     return held.client == conflict->client && held.lock.kind == LockKind::kAppend;
