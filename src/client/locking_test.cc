@@ -393,8 +393,8 @@ TEST_F(ContestedAppendTest, TwoStalledAppendsLeaveNoGap) {
 }
 
 TEST_F(ContestedAppendTest, TwoStalledAppendsDelayOthersByAtMost25Seconds) {
-  EXPECT_OK(Wait<uint64_t>(
-      [&](auto done) { last->Append(std::string_view("last"), {25s}, std::move(done)); }));
+  EXPECT_OK(
+      Wait<uint64_t>([&](auto done) { last->Append(std::string_view("last"), {25s}, std::move(done)); }));
   FinishAppends();
   const std::string contents = Read(*Open(first), kInitialSize, kMiB);
   for (const std::string_view data : {std::string_view("small"), std::string_view("last"), {record}})
