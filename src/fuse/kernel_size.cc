@@ -27,9 +27,11 @@ KernelSize::KernelSize(KernelFileContext& context, Observer& observer, FileId fi
 
 void KernelSize::SetExact(uint64_t size, bool is_applied) {
   CreditAppliedWrites();
-  if (std::exchange(state_, SizeState::kExact) != SizeState::kExact) {
+  if (const SizeState old_state = std::exchange(state_, SizeState::kExact); old_state != SizeState::kExact) {
     state_change_time_ = context_.executor.GetTime();
     min_size_ = max_size_ = is_applied ? size : kUnboundedSize;
+    // An unchecked size may be too small as well as too large.
+    if (!is_applied && old_state == SizeState::kUnchecked) min_size_ = 0;
     has_failed_ = has_truncation_reply_ = false;
     current_written_end_ = 0;
     ++version_;

@@ -116,7 +116,7 @@ class KernelSize {
   const FileId file_;
   SizeState state_;
   uint64_t size_;
-  // Bounds of the kernel's size. Both are kUnboundedSize if it is unknown and no page read can be waiting.
+  // Bounds of the kernel's size. They apply in SizeState::kExact.
   uint64_t min_size_ = kUnboundedSize;
   uint64_t max_size_ = kUnboundedSize;
   uint64_t version_ = 0;  // Increases with each event that can outdate the result of a running call.
