@@ -4,6 +4,12 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kDelayedRequestInterval = 50ms;
+// From this age of a write in flight, FileLeaseTable::WatchWriters makes the mounts drop their pages
+// periodically.
+constexpr Duration kDrainTimeout = 1s;
+constexpr uint32_t kMaxTimeoutExponent = 16;
+constexpr Duration kMaxWriterHoldTime = 500ms;
+constexpr Duration kMaxWriterIdleTime = 20ms;
 
 bool AreInConflict(AccessRights first, AccessRights second) {
   return (first.may_cache_pages && second.may_write) || (first.may_write && second.may_cache_pages);
@@ -20,9 +26,11 @@ void AccessLeaseTable::RequestRights(LeaseHolder& holder, FileId file, AccessRig
   std::list<Request>& requests = files_[file].requests;
   const auto earlier = std::ranges::find(requests, &holder, &Request::holder);
   if (earlier == requests.end()) {
-    requests.push_back({&holder, rights, request_number});
+    requests.push_back({&holder, rights, request_number, executor_.GetTime()});
   } else if (earlier->number < request_number) {
-    *earlier = {&holder, rights, request_number};
+    earlier->rights = rights;
+    earlier->number = request_number;
+    if (rights != kExclusiveAccess) earlier->overdue_drains.clear();
   }
   files_by_client_.emplace(holder.client, file);
   ScheduleRequests(file);
@@ -30,11 +38,14 @@ void AccessLeaseTable::RequestRights(LeaseHolder& holder, FileId file, AccessRig
 
 bool AccessLeaseTable::TryGrantWriting(LeaseHolder& holder, FileId file) {
   if (const auto entry = files_.find(file); entry != files_.end()) {
-    const LeasedFile& leased = entry->second;
+    LeasedFile& leased = entry->second;
     const auto own = leased.leases.find(holder.client);
     const Lease lease = own == leased.leases.end() ? Lease() : own->second;
-    if (lease.recall) return false;
-    if (lease.rights.may_write) return true;
+    if (lease.is_recalled) return false;
+    if (lease.rights.may_write) {
+      own->second.use_time = executor_.GetTime();
+      return true;
+    }
     if (!leased.requests.empty() || leased.page_lease_count > (lease.rights.may_cache_pages ? 1 : 0))
       return false;
   }
@@ -52,7 +63,7 @@ void AccessLeaseTable::RemoveRights(const LeaseHolder& holder, FileId file, Acce
             {.may_cache_pages = lease.rights.may_cache_pages && !rights.may_cache_pages,
              .may_write = lease.rights.may_write && !rights.may_write});
   // A new grant must not overtake the acknowledgement of a recall.
-  if (lease.rights == AccessRights() && !lease.recall) EraseLease(file, holder.client);
+  if (lease.rights == AccessRights() && !lease.is_recalled) EraseLease(file, holder.client);
   ScheduleRequests(file);
 }
 
@@ -73,12 +84,13 @@ void AccessLeaseTable::SetRights(LeasedFile& file, Lease& lease, AccessRights ri
   lease.rights = rights;
 }
 
-void AccessLeaseTable::AddRights(FileId id, LeaseHolder& holder, AccessRights rights) {
+AccessLeaseTable::Lease& AccessLeaseTable::AddRights(FileId id, LeaseHolder& holder, AccessRights rights) {
   LeasedFile& file = files_[id];
   Lease& lease = file.leases[holder.client];
   lease.holder = &holder;
   SetRights(file, lease, lease.rights | rights);
   files_by_client_.emplace(holder.client, id);
+  return lease;
 }
 
 void AccessLeaseTable::EraseLease(FileId id, ClientId client) {
@@ -87,41 +99,95 @@ void AccessLeaseTable::EraseLease(FileId id, ClientId client) {
   if (std::ranges::none_of(file.requests,
                            [&](const Request& other) { return other.holder->client == client; }))
     files_by_client_.erase({client, id});
-  if (file.leases.empty() && file.requests.empty()) files_.erase(id);
+  EraseIfUnused(id);
   ScheduleRequests(id);
+}
+
+void AccessLeaseTable::EraseIfUnused(FileId id) {
+  const LeasedFile& file = files_.at(id);
+  if (file.leases.empty() && file.requests.empty() && file.drains.empty()) files_.erase(id);
 }
 
 bool AccessLeaseTable::RecallConflicts(FileId id, LeasedFile& file, const Request& request) {
   bool must_wait = false;
   if (!request.rights.may_cache_pages && file.page_lease_count == 0) {
     const auto own = file.leases.find(request.holder->client);
-    return own != file.leases.end() && own->second.recall;
+    return own != file.leases.end() && own->second.is_recalled;
   }
+  TimePoint hold_end_time;
+  std::vector<Lease*> conflicts;
   for (auto& [client, lease] : file.leases) {
     if (lease.holder == request.holder) {
-      must_wait |= lease.recall != nullptr;
+      must_wait |= lease.is_recalled;
     } else if (AreInConflict(lease.rights, request.rights)) {
       must_wait = true;
-      if (!lease.recall) Recall(id, lease);
+      hold_end_time =
+          std::max(hold_end_time, std::min(lease.hold_end_time, lease.use_time + kMaxWriterIdleTime));
+      if (!lease.is_recalled) conflicts.push_back(&lease);
     }
   }
+  if (const TimePoint now = executor_.GetTime(); now < hold_end_time) {
+    ScheduleDelayedRequests(id, hold_end_time - now);
+    return true;
+  }
+  for (Lease* lease : conflicts) Recall(id, *lease);
   return must_wait;
 }
 
 // A holder that does not drop its pages in time loses its leases. Its writes may take any time.
 void AccessLeaseTable::Recall(FileId id, Lease& lease) {
   LeaseHolder& holder = *lease.holder;
-  lease.recall = std::make_shared<NoticeBarrier>();
-  LeaseHolders::AddBarrier(
-      holder, holders_.SendNotice(holder, {.file = id, .kind = NoticeKind::kRecallAccess}), lease.recall);
-  if (lease.rights.may_write) {
-    const LeaseNotice drain{
-        .file = id, .kind = NoticeKind::kDrainWrites, .purpose = DrainPurpose::kBufferedWrites};
-    LeaseHolders::AddBarrier(holder, holders_.SendNotice(holder, drain), lease.recall);
+  const auto send_notice = [&](const LeaseNotice& notice, Task done) {
+    const auto barrier = std::make_shared<NoticeBarrier>();
+    LeaseHolders::AddBarrier(holder, holders_.SendNotice(holder, notice), barrier);
+    barrier->Wait(lifetime_.Guard([done = std::move(done)](const Result<void>& acknowledged) mutable {
+      if (acknowledged) done();
+    }));
+    return barrier;
+  };
+  lease.is_recalled = true;
+  send_notice({.file = id, .kind = NoticeKind::kRecallAccess}, [this, id, client = holder.client] {
+    if (files_by_client_.contains({client, id})) EraseLease(id, client);
+  });
+  if (!lease.rights.may_write) return;
+  std::list<Drain>& drains = files_.at(id).drains;
+  const auto drain = drains.insert(drains.end(), {holder.client, executor_.GetTime()});
+  drain->barrier =
+      send_notice({.file = id, .kind = NoticeKind::kDrainWrites, .purpose = DrainPurpose::kBufferedWrites},
+                  [this, id, drain] {
+                    files_.at(id).drains.erase(drain);
+                    EraseIfUnused(id);
+                    ScheduleRequests(id);
+                  });
+}
+
+// A holder of an earlier leader may have pages. A silent or slow writer's data could land under a dirty page.
+bool AccessLeaseTable::IsPostponed(FileId id, Request& request) {
+  if (!request.overdue_drains.empty()) {
+    std::erase_if(request.overdue_drains, [](const Drain& drain) { return !drain.barrier->IsPending(); });
+    request.resume_time = executor_.GetTime();
   }
-  lease.recall->Wait(lifetime_.Guard([this, id, client = holder.client](const Result<void>& recalled) {
-    if (recalled && files_by_client_.contains({client, id})) EraseLease(id, client);
-  }));
+  return holders_.previous_term_barrier()->IsPending() || !request.overdue_drains.empty() ||
+         (request.rights == kExclusiveAccess && has_silent_writer_(id));
+}
+
+bool AccessLeaseTable::CheckDrains(const LeasedFile& file, Request& request) {
+  if (!request.rights.may_cache_pages) return false;
+  const auto is_of_other_client = [&](const Drain& drain) { return drain.client != request.holder->client; };
+  const auto oldest = std::ranges::find_if(file.drains, is_of_other_client);
+  if (oldest == file.drains.end()) return false;
+  const TimePoint now = executor_.GetTime();
+  if (request.rights != kExclusiveAccess) {
+    const auto newest = std::find_if(file.drains.rbegin(), file.drains.rend(), is_of_other_client);
+    return now - newest->start_time < kDrainTimeout;
+  }
+  // The timeout doubles, or two slow writers could alternate forever.
+  const TimePoint start_time = request.timeout_count == 0 ? oldest->start_time : request.resume_time;
+  if (now - start_time >= kDrainTimeout * (1 << std::min(request.timeout_count, kMaxTimeoutExponent))) {
+    ++request.timeout_count;
+    std::ranges::copy_if(file.drains, std::back_inserter(request.overdue_drains), is_of_other_client);
+  }
+  return true;
 }
 
 void AccessLeaseTable::ServeRequests(FileId id) {
@@ -129,24 +195,37 @@ void AccessLeaseTable::ServeRequests(FileId id) {
   if (entry == files_.end()) return;
   LeasedFile& file = entry->second;
   for (auto request = file.requests.begin(); request != file.requests.end();) {
-    // A holder of an earlier leader may have pages. A silent writer's data could land under a dirty page.
-    if (holders_.previous_term_barrier()->IsPending() ||
-        (request->rights == kExclusiveAccess && has_silent_writer_(id))) {
-      if (delayed_files_.insert(id).second) {
-        executor_.ScheduleAfter(kDelayedRequestInterval, lifetime_.Guard([this, id] {
-          delayed_files_.erase(id);
-          ServeRequests(id);
-        }));
-      }
+    const bool is_postponed = IsPostponed(id, *request);
+    const bool is_recalling = !is_postponed && RecallConflicts(id, file, *request);
+    if (is_postponed || CheckDrains(file, *request)) {
+      ScheduleDelayedRequests(id, kDelayedRequestInterval);
+      if (!is_postponed && request->overdue_drains.empty()) return;
       ++request;
       continue;
     }
-    if (RecallConflicts(id, file, *request)) return;
-    AddRights(id, *request->holder, request->rights);
-    holders_.SendNotice(*request->holder,
-                        {.file = id, .kind = NoticeKind::kGrantAccess, .request_number = request->number});
+    if (is_recalling) return;
+    Grant(id, *request);
     request = file.requests.erase(request);
   }
+}
+
+// A busy writer keeps its right for as long as it has waited. Otherwise it gets one write in each turn.
+void AccessLeaseTable::Grant(FileId id, const Request& request) {
+  Lease& lease = AddRights(id, *request.holder, request.rights);
+  holders_.SendNotice(*request.holder,
+                      {.file = id, .kind = NoticeKind::kGrantAccess, .request_number = request.number});
+  if (request.rights.may_cache_pages) return;
+  const TimePoint now = executor_.GetTime();
+  lease.hold_end_time = now + std::min(now - request.arrival_time, kMaxWriterHoldTime);
+  lease.use_time = now;
+}
+
+void AccessLeaseTable::ScheduleDelayedRequests(FileId id, Duration delay) {
+  if (!delayed_files_.insert(id).second) return;
+  executor_.ScheduleAfter(delay, lifetime_.Guard([this, id] {
+    delayed_files_.erase(id);
+    ServeRequests(id);
+  }));
 }
 
 void AccessLeaseTable::ScheduleRequests(FileId id) {
