@@ -6,6 +6,9 @@ namespace fairfs {
 namespace {
 
 constexpr size_t kMaxWriteBackRecordCount = 1024;
+// Half of the agent's usual threads, so that the drops of other files need not wait.
+constexpr uint64_t kParallelInvalidationCount = 32;
+constexpr uint64_t kMinParallelPageCount = 4;
 
 }  // namespace
 
@@ -76,6 +79,29 @@ void KernelPages::Invalidate(const std::shared_ptr<PendingDrop>& drop, ByteRange
   }
 }
 
+void KernelPages::Parallelize(const std::shared_ptr<PendingDrop>& drop) {
+  std::vector<ByteRange> runs;
+  uint64_t byte_count = 0;
+  for (const auto& [begin, end] : present_.ranges()) {
+    if (!DoOverlap({begin, end}, drop->range)) continue;
+    runs.push_back(Intersect({begin, end}, drop->range));
+    byte_count += runs.back().end - runs.back().begin;
+  }
+  const uint64_t part_bytes = std::max(AlignToPages({0, byte_count / kParallelInvalidationCount}).end,
+                                       kMinParallelPageCount * getpagesize());
+  if (byte_count <= part_bytes) return;
+  uint64_t part_begin = runs.front().begin;
+  uint64_t missing_bytes = part_bytes;
+  for (ByteRange run : runs) {
+    while (run.end - run.begin >= missing_bytes) {
+      run.begin += std::exchange(missing_bytes, part_bytes);
+      Invalidate(drop, {std::exchange(part_begin, run.begin), run.begin});
+    }
+    missing_bytes -= run.end - run.begin;
+  }
+  Invalidate(drop, {part_begin, runs.back().end});
+}
+
 // On Linux 6.1 and 6.12, an invalidation does not wait for a write-back that has already begun.
 void KernelPages::HandleInvalidationEnd(const std::shared_ptr<PendingDrop>& drop) {
   if (!drop->invalidations.empty()) return;
@@ -107,6 +133,11 @@ std::vector<WriteExtent> KernelPages::BeginWriteBack(uint64_t offset, std::strin
   context_.mapped_invalidation_time = context_.executor.GetTime();
   const ByteRange range{offset, offset + data.size()};
   write_backs_.push_back(range);
+  for (const std::shared_ptr<PendingDrop>& drop : drops_) {
+    if (!drop->invalidations.empty() && DoOverlap(drop->range, range) &&
+        !std::exchange(drop->is_parallel, true))
+      Parallelize(drop);
+  }
   write_back_history_.push_back({context_.mapped_invalidation_time, range, originals_.version()});
   if (write_back_history_.size() > kMaxWriteBackRecordCount) {
     write_back_history_.pop_front();

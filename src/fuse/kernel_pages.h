@@ -50,6 +50,7 @@ class KernelPages {
     Task done;
     std::list<std::shared_ptr<ByteRange>> invalidations;  // The running ones that no read can block.
     bool has_queued_write_backs = true;
+    bool is_parallel = false;
   };
 
   struct WriteBackRecord {
@@ -60,6 +61,8 @@ class KernelPages {
 
   // Invalidates the pages of `range` that lie between the waiting reads.
   void Invalidate(const std::shared_ptr<PendingDrop>& drop, ByteRange range);
+  // Adds invalidations for equal parts of the pages, because each writes one page back at a time.
+  void Parallelize(const std::shared_ptr<PendingDrop>& drop);
   void HandleInvalidationEnd(const std::shared_ptr<PendingDrop>& drop);
   void FinishDrops();
 
