@@ -340,7 +340,8 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
         offset_(offset),
         data_(std::move(data)),
         changes_(kernel_->BeginWriteBack(offset_, data_.view())),
-        are_pages_current_(kernel_->WatchPages()) {}
+        are_pages_current_(kernel_->WatchPages()),
+        is_rejected_(kernel_->WatchRejections()) {}
 
   void Start() {
     WaitForOwnClosedLocks(request_, handle_->id, SelectLocksOfMappings(request_.mount(), handle_->id),
@@ -361,6 +362,9 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
 
   // The kernel does not say who has made the stores, so they count as those of the descriptor's opener.
   void VerifyOpenerLocks(void (WriteBack::*send)()) {
+    if (!changes_.empty() && is_rejected_())
+      return Reply(
+          MakeError(ErrorCode::kIoError, "the stores to file {} were made under a lost lock", handle_->id));
     tried_handles_.push_back(handle_->number);
     handle_->file->VerifyOwnerLocks(SelectLocksOfProcess(handle_->opener_process_id), /*adopts_locks=*/true,
                                     request_.options(),
@@ -442,6 +446,7 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
   const Buffer data_;
   const std::vector<WriteExtent> changes_;  // Parts of `data_`.
   const std::function<bool()> are_pages_current_;
+  const std::function<bool()> is_rejected_;
   bool has_opener_lost_lock_ = false;    // Of `handle_`.
   std::vector<uint64_t> tried_handles_;  // Their numbers.
 };

@@ -82,6 +82,10 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   KernelPages& pages() { return pages_; }
   // Runs `done` once the kernel's present pages of `range` are gone.
   void DropPages(ByteRange range, Task done);
+  // As DropPages for all pages, but their stores fail in place of being written.
+  void RejectStores(Task done);
+  // Returns a function that returns whether that applies to a write-back that begins now.
+  std::function<bool()> WatchRejections();
   // Returns the parts of the written-back `data` that a program has changed. KernelPages::EndWriteBack must
   // follow.
   std::vector<WriteExtent> BeginWriteBack(uint64_t offset, std::string_view data);
@@ -264,7 +268,10 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   bool has_watched_pages_ = false;
   bool has_outdated_pages_ = false;    // They are dropped by the next refresh.
   uint64_t exclusive_generation_ = 0;  // Nonzero while all pages have been read under one exclusive lease.
-  uint64_t granted_read_count_ = 0;    // The reads that had arrived at the grant of the page lease.
+  uint64_t granted_read_count_ = 0;    // The reads that a recall of the page lease waits for.
+  TimePoint grant_time_;               // Of the page lease.
+  uint64_t started_rejection_count_ = 0;
+  uint64_t ended_rejection_count_ = 0;
   bool is_use_scheduled_ = false;
   bool is_drop_scheduled_ = false;
 };

@@ -6,6 +6,8 @@ namespace {
 
 // A recall waits this long after the reads have been answered, so that their threads can use the pages.
 constexpr Duration kMinPageUseTime = 2ms;
+// It also waits for further reads that arrive meanwhile, up to this long after the grant.
+constexpr Duration kMaxTurnTime = 50ms;
 // It waits at most this long for those reads, because the leader ends all leases after kFileLeaseDuration.
 constexpr Duration kMaxPageReadTime = 1s;
 // How long a page is kept that was read without a lease, while no metadata server answered.
@@ -70,6 +72,7 @@ void KernelFile::RequestPageLease() {
       return ScheduleProgress();
     }
     granted_read_count_ = reader_.read_count();
+    grant_time_ = GetTime();
     is_use_scheduled_ = false;
     ScheduleLeaseUse(kMaxPageReadTime);
     ScheduleProgress();
@@ -81,7 +84,13 @@ void KernelFile::RequestPageLease() {
 void KernelFile::ScheduleLeaseUse(Duration delay) {
   context_.executor.ScheduleAfter(delay, [weak = weak_from_this(), number = page_lease_.request_number()] {
     const std::shared_ptr<KernelFile> self = weak.lock();
-    if (!self) return;
+    if (!self || number != self->page_lease_.request_number()) return;
+    if (self->reader_.read_count() != self->granted_read_count_ &&
+        self->GetTime() - self->grant_time_ < kMaxTurnTime) {
+      self->granted_read_count_ = self->reader_.read_count();
+      self->is_use_scheduled_ = false;
+      return self->ScheduleProgress();
+    }
     self->WaitForRunningProbes([self, number] {
       if (number == self->page_lease_.request_number()) self->page_lease_.RecordUse();
       self->ScheduleProgress();
@@ -114,6 +123,20 @@ void KernelFile::DropPages(ByteRange range, Task done) {
     if (!self->reader_.IsIdle()) self->ScheduleProgress();
     done();
   });
+}
+
+void KernelFile::RejectStores(Task done) {
+  ++started_rejection_count_;
+  DropPages(kWholeFile, [this, done = std::move(done)]() mutable {
+    ++ended_rejection_count_;
+    done();
+  });
+}
+
+std::function<bool()> KernelFile::WatchRejections() {
+  return [self = shared_from_this(), ended_count = ended_rejection_count_] {
+    return self->started_rejection_count_ != ended_count;
+  };
 }
 
 void KernelFile::HandleNewPages(PageReader::Access access) {

@@ -6,6 +6,7 @@
 
 #include "common/concurrent_loop.h"
 #include "fuse/kernel_request.h"
+#include "fuse/lost_lock_stores.h"
 
 namespace fairfs {
 namespace {
@@ -134,6 +135,27 @@ void ConvertFlock(const KernelRequest& request, const MountHandle& handle, const
              });
 }
 
+bool HasOwnerOf(const std::vector<FileLock>& unlocks, const FileLock& lock) {
+  return std::ranges::any_of(unlocks, [&](const FileLock& unlock) {
+    return unlock.kind == lock.kind && unlock.owner == lock.owner;
+  });
+}
+
+LockFilter SelectLocksOfOwners(std::vector<FileLock> unlocks) {
+  return [unlocks = std::move(unlocks)](const FileLock& lock) { return HasOwnerOf(unlocks, lock); };
+}
+
+void Unlock(const KernelRequest& request, const MountHandle& handle, const FileLock& unlock,
+            Callback<void> done) {
+  const auto stores = std::make_shared<LostLockStores>(request.mount().files, handle.id);
+  stores->VerifyAndReject(SelectLocksOfOwners({unlock}), request.options(),
+                          [=, &handle, done = std::move(done)]() mutable {
+                            stores->WaitForDrops([=, &handle, done = std::move(done)]() mutable {
+                              ChangeLock(request, handle, unlock, /*wait=*/false, std::move(done));
+                            });
+                          });
+}
+
 void SetResolvedLock(const KernelRequest& request, const MountHandle& handle, const FileLock& lock,
                      bool wait) {
   // Returns whether the owner may have had a lock before.
@@ -149,6 +171,7 @@ void SetResolvedLock(const KernelRequest& request, const MountHandle& handle, co
                                 (wait || result.error().code != ErrorCode::kWouldBlock);
     request.ReplyError(result ? 0 : is_interrupted ? EINTR : ConvertToErrno(result.error().code));
   };
+  if (lock.mode == LockMode::kUnlocked) return Unlock(request, handle, lock, std::move(reply));
   if (record_owner() && lock.kind == LockKind::kFlock)
     return ConvertFlock(request, handle, lock, wait, std::move(reply));
   ChangeLock(request, handle, lock, wait, std::move(reply));
@@ -204,10 +227,7 @@ LockRelease* FindReleaseOfUnconfirmedLock(const MountFile& state, const LockFilt
   for (const std::shared_ptr<LockRelease>& release : state.lock_releases) {
     if (release->is_complete) continue;
     const LockFilter is_closed = [&](const FileLock& lock) {
-      const auto has_same_owner = [&](const FileLock& unlock) {
-        return unlock.kind == lock.kind && unlock.owner == lock.owner;
-      };
-      return std::ranges::any_of(release->unlocks, has_same_owner) && is_owned(lock);
+      return HasOwnerOf(release->unlocks, lock) && is_owned(lock);
     };
     for (const std::shared_ptr<MountHandle>& holder : state.kernel->handles()) {
       if (!holder->file->AreLocksCurrent() && holder->file->HasLock(is_closed)) return release.get();
@@ -219,10 +239,6 @@ LockRelease* FindReleaseOfUnconfirmedLock(const MountFile& state, const LockFilt
 // The process id is 0 for any process in another pid namespace.
 bool IsLockOfProcess(const FileLock& lock, uint32_t process_id) {
   return lock.pid == process_id && (lock.kind == LockKind::kRange || process_id != 0);
-}
-
-bool MayHaveWritableMapping(const MountHandle& handle) {
-  return handle.is_writable && (handle.has_read_pages || handle.may_share_pages) && !handle.is_released;
 }
 
 // A read-only `reader` has no opener_process_id, so it counts as that of another process.
@@ -260,7 +276,13 @@ absl::AnyInvocable<void(Task)> BeginLockRelease(MountState& mount, const MountHa
     if (is_released) unlocks.push_back({.kind = entry.first.first, .owner = entry.first.second});
     return is_released;
   });
-  if (unlocks.empty()) return [](Task done) { done(); };
+  const auto stores = std::make_shared<LostLockStores>(mount.files, handle.id);
+  // The kernel does not wait for a release, so the flush that precedes it drops the pages for its locks too.
+  stores->Reject([&](const FileLock& lock) {
+    const auto setter = state.lock_owners.find({lock.kind, lock.owner});
+    return HasOwnerOf(unlocks, lock) || (setter != state.lock_owners.end() && setter->second == &handle);
+  });
+  if (unlocks.empty()) return [stores](Task done) { stores->WaitForDrops(std::move(done)); };
   // A lost lock fails all changes of its user, and the kernel does not wait for a release.
   for (const FileLock& unlock : unlocks) {
     const auto is_lost = [&](const FileLock& lock) {
@@ -269,18 +291,24 @@ absl::AnyInvocable<void(Task)> BeginLockRelease(MountState& mount, const MountHa
     if (handle.file->HasLock(is_lost))
       handle.file->SetLock(unlock, /*wait=*/false, {kNoTimeout}, [](const Result<void>&) {});
   }
-  return [&mount, unlocks, id = handle.id, file = handle.file,
-          release = state.lock_releases.emplace_back(
-              std::make_shared<LockRelease>(LockRelease{.unlocks = unlocks}))](Task done) {
+  auto release_locks = [&mount, unlocks, stores, id = handle.id, file = handle.file,
+                        release = state.lock_releases.emplace_back(
+                            std::make_shared<LockRelease>(LockRelease{.unlocks = unlocks}))](Task done) {
     RunConcurrentLoop(
         unlocks.size(), unlocks.size(),
         [unlocks, file](size_t index, Callback<void> unlocked) {
           file->SetLock(unlocks[index], /*wait=*/false, {kNoTimeout}, std::move(unlocked));
         },
-        [&mount, id, release, done = std::move(done)](const Result<void>&) mutable {
+        [&mount, id, stores, release, done = std::move(done)](const Result<void>&) mutable {
+          // A write-back or a page read can wait for the release, so the release must not wait for a drop.
           EndLockRelease(mount, id, *release);
-          done();
+          stores->WaitForDrops(std::move(done));
         });
+  };
+  return [stores, is_released = SelectLocksOfOwners(unlocks), release_locks](Task done) {
+    stores->VerifyAndReject(is_released, {kNoTimeout}, [release_locks, done = std::move(done)]() mutable {
+      release_locks(std::move(done));
+    });
   };
 }
 
@@ -388,12 +416,9 @@ void WaitForLockReleases(MountState& mount, FileId file, Task done) {
 }
 
 void WaitForOwnerLockReleases(MountState& mount, FileId file, const FileLock& lock, Task done) {
-  const auto has_same_owner = [&](const FileLock& unlock) {
-    return unlock.kind == lock.kind && unlock.owner == lock.owner;
-  };
   // An owner sets no new lock during its release, so the first one frees `lock`.
   for (const std::shared_ptr<LockRelease>& release : mount.files.Find(file)->lock_releases) {
-    if (!release->is_complete && std::ranges::any_of(release->unlocks, has_same_owner))
+    if (!release->is_complete && HasOwnerOf(release->unlocks, lock))
       return release->owner_waiters.push_back(std::move(done));
   }
   done();

@@ -67,6 +67,12 @@ def lock_open_file_description(descriptor, operation):
 
 
 DESCRIPTION_LOCK_CALLS = {"ofd": lock_open_file_description, "flock": fcntl.flock}
+RELEASED_LOCK_CALLS = {
+    f"{release}_{lock_file.__name__}_{target}": lock_file
+    for release in ("unlock", "close")
+    for lock_file in (fcntl.flock, fcntl.lockf)
+    for target in ("same", "other")
+}
 CALLS_AFTER_CLOSE = {
     "pwrite": lambda descriptor: os.pwrite(descriptor, b"\0", 3),
     "ftruncate": lambda descriptor: os.ftruncate(descriptor, 4),
@@ -90,6 +96,7 @@ def descriptors_after_lock_loss(cluster):
         lock_calls.update({f"closed_{name}": fcntl.flock for name in CALLS_AFTER_CLOSE})
         lock_calls.update(closed_pread=lock_open_file_description, closed_copy=lock_open_file_description)
         lock_calls.update(mapped_twice=fcntl.lockf, preloaded=fcntl.lockf, **DESCRIPTION_LOCK_CALLS)
+        lock_calls.update(RELEASED_LOCK_CALLS)
         for uid, (name, lock_file) in enumerate(lock_calls.items(), FIRST_UID):
             (other / name).write_bytes(b"old")
             os.chown(other / name, uid, -1)
@@ -246,6 +253,33 @@ def test_lost_lock_fails_stores_through_mapping_of_its_owner(descriptors_after_l
             mapping.flush()
         assert raised.value.errno == errno.EIO
         assert read_in_other_process(second) == b"new"
+
+
+@pytest.mark.parametrize("name", RELEASED_LOCK_CALLS)
+def test_store_under_lost_lock_fails_after_its_release(descriptors_after_lock_loss, name):
+    locked, second = descriptors_after_lock_loss[name]
+    path = Path(get_path(second))
+    uid = path.stat().st_uid
+    if name.endswith("other"):
+        path = path.with_suffix(".data")
+        path.write_bytes(b"new")
+        os.chown(path, uid, -1)
+    with open_as(uid, path) as file, mmap.mmap(file.fileno(), 3) as mapping, open(os.devnull) as null_file:
+        mapping[:] = b"bad"
+        if name.startswith("unlock"):
+            RELEASED_LOCK_CALLS[name](locked, fcntl.LOCK_UN)
+        else:
+            # The fixture closes this descriptor number.
+            os.dup2(null_file.fileno(), locked)
+        with pytest.raises(OSError, match="Input/output error"):
+            mapping.flush()
+        if name.startswith("close") and name.endswith("same"):
+            # After the failed write-back of that close, the kernel sends only the asynchronous release.
+            wait_until(lambda: mapping[:] != b"bad")
+        assert mapping[:] == read_in_other_process(file.fileno()) == b"new"
+        mapping[:1] = b"N"
+        mapping.flush()
+        assert read_in_other_process(file.fileno()) == b"New"
 
 
 def test_lost_lock_keeps_stores_of_another_process(descriptors_after_lock_loss):
