@@ -19,7 +19,7 @@ for reading and writing needs both, which makes it the only user. `AccessLeaseTa
 | A grant is a notice | A reply can be overtaken by the recall. Discarding such a grant never makes progress, and deferring the recall deadlocks if the request was retried. |
 | A recall is two notices | The drop of pages must end within the lease. The writes in flight can wait for a job's limit, and must not cost the writer its leases. |
 | The notice after each write stays | It carries the size, and covers a writer that went silent with a write in flight. |
-| Exclusive access waits for a silent writer's session, shared access only for its leases | Only a dirty page can lose data to a late write. |
+| Exclusive access waits for a silent writer's session, shared access only for its leases, or 1 s for a slow write | Only a dirty page can lose data to a late write. |
 | The copies of original pages stay | Every election and every pause of 2.2 s ends the leases. Without the copies those stores would fail or replace other bytes. |
 | Truncations take no right | The leader orders them, the notice drops the pages before the reply, and a write-back cannot extend a file. |
 
@@ -48,6 +48,25 @@ A real kernel then showed `SIGBUS` beside truncations on two mounts (`mount/size
 
 A load of writes and mapped reads on three mounts then showed a lease expiry every 12 s. A local write had completed a raise whose notification waited for a read, and no probe saw a change.
 
+## What an independent test found
+
+The figures are from one machine at a load average of about 100. `tests/mount_model/recall_test.cc` has a case for each row but the first.
+
+| Find | Cause | Change | Before | After |
+| --- | --- | --- | --- | --- |
+| A store under a lost lock replaced the next holder's data | The unlock ended the user's `EIO`, and the write-back came later | `LostLockStores` fails the user's present stores at the unlock or close | Lost in 18 of 18 cases | 0 of 4 |
+| `SIGBUS` and a false end of file after an open beside a local append | An unchecked size counted as too large only, and an append forbids lowering | It is raised first | 22 of 125 rounds | 0 of 133, and 0 of 117 with `sendfile` |
+| One page read made all writers wait for a writer without storage servers, or with a limit | The recall waited for its writes without a bound, at the head of the queue | After 1 s a shared request is granted, and an exclusive one lets others pass | 24.6 s and 11.1 s | 1.5 s and 1.0 s |
+| One store to each page of 31 MiB beside a writer | A turn served only the reads that preceded its grant | It lasts up to 50 ms | Over 15 s (0.3.0: 0.87 s) | 0.82 s, and 1.5 s beside an appender |
+| That writer's rate | It got one write in each turn | It keeps its right as long as it has waited, unless it is idle for 20 ms | 5 a second (0.3.0: 31) | 136, with a longest wait of 0.47 s |
+
+- A shared page can now be older than a write that has been in flight for 1 s, as in 0.3.0. The notice before that write's acknowledgement drops it, and so do those that the leader sends every 0.5 s meanwhile.
+- An exclusive request doubles its timeout each time, because two slow writers would otherwise alternate forever.
+- The longer turn alone (100 ms) made the mapper lose its leases, and the writer wait 2.5 s: an invalidation writes back one page at a time. A drop that meets a dirty page now runs 32 invalidations,
+  which gave 0.8 to 1.3 s. The turn was then halved for a margin.
+- The release of a closed lock cannot wait for the write-backs, because they wait for it. So the stores are marked as failed at once, and only the reply waits.
+- Two writers beside a `sendfile` that is limited to 1 MiB/s went from 7 to 282 writes a second, of 710 alone. A recall still waits up to 1 s for the limited reads.
+
 ## What stays, and why
 
 - **The unbounded size.** After an expiry it is the only thing that makes `sendfile` and io_uring ask a paused mount; with the old size they end early. Beside hundreds
@@ -60,7 +79,7 @@ A load of writes and mapped reads on three mounts then showed a lease expiry eve
 ## Costs
 
 - Another mount's page read now drops dirty pages, as its write did before. That widens LOSS8 for a direct read from another file system.
-- A page read through a writable descriptor waits up to 20 s for a dead writer, where it waited 2.6 s.
+- A page read through a writable descriptor waits up to 20 s for a dead writer, where it waited 2.6 s ([HANG130](bugs/hang130-dead-writer-delays-exclusive-pages.md)).
 - Nodes that map one file at the same time take turns, where they merged bytes.
 
 ## Measurements
