@@ -13,9 +13,6 @@ constexpr uint64_t kMaxAppendSize = kMiB;  // For one turn of kUrgentJob.
 constexpr size_t kMaxChunkRowCount = 8192;
 // Unchanged rows are rewritten at about this fraction of the log's rate.
 constexpr uint64_t kRewriteRateDivisor = 2048;
-// Each step of a pass keeps a zone from being reused and costs a seek at restart.
-constexpr uint32_t kZonesPerStep = 32;
-constexpr uint32_t kMaxStepCount = 256;
 
 template <typename Row>
 void EncodeChunks(std::vector<Row> TableChunk::*table, TableChunk& rows, std::vector<std::string>& chunks) {
@@ -49,7 +46,7 @@ void Checkpointer::StartCheckpoint(bool is_full, Task done) {
   FAIRFS_CHECK(!is_running());
   PassState& pass = manifest_.pass;
   if (is_full || pass.completed_step_count >= pass.step_count) {
-    const uint64_t max_count = std::clamp(context_.geometry.zone_count / kZonesPerStep, 1U, kMaxStepCount);
+    const uint64_t max_count = GetMaxPassStepCount(context_.geometry);
     const uint64_t count = index_.GetTableBytes() * kRewriteRateDivisor / interval_bytes_ + 1;
     pass = {.step_count = is_full ? 1 : static_cast<uint32_t>(std::min(count, max_count)),
             .first_chunk_index = static_cast<uint32_t>(manifest_.chunks.size()),

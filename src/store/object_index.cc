@@ -12,14 +12,23 @@ namespace fairfs::store {
 namespace {
 
 constexpr uint64_t kPageMemoryOverhead = 192;
+constexpr uint64_t kSmallPageMemoryBytes = 2 * kPageMemoryOverhead;  // With one extent.
 constexpr uint64_t kEncodedKeySize = 17;
 constexpr uint64_t kEncodedEntrySize = 57;  // Without zones and ranges.
 constexpr uint64_t kTypicalPageRangeCount = 3;
-constexpr double kMaxReplayLoadCount = 1024;  // About 5 s of seeks.
+constexpr uint64_t kReplayLoadLimit = 1024;  // About 5 s of seeks.
+// Gaps between the pages of consecutive checkpoints may take this fraction of the disk.
+constexpr uint64_t kGapSpaceDivisor = 32;
+// Each step of a pass keeps a zone from being reused and costs a seek at restart.
+constexpr uint32_t kZonesPerStep = 32;
+constexpr uint32_t kMaxStepCount = 256;
+// The frame of an object's write or relocation. It counts as live in each zone with data of the object.
+constexpr int64_t kDataFrameBytes = 160;
 constexpr double kMaxDirtyCacheFraction = 0.75;
 // With a lower limit, the fixed cost of the checkpoints would exceed what the cleaner frees.
 constexpr double kMinDirtyLimit = 256 * kKiB;
 constexpr uint64_t kMinBaseToDeltaRatio = 4;
+constexpr uint64_t kSmallDeltaBytes = 56;  // With one extent.
 constexpr uint64_t kIndexReserveFactor =
     8;  // Covers the reserves for checkpoints, once all pages have parity.
 constexpr size_t kMaxLargePageCount = 2;
@@ -50,6 +59,10 @@ void ApplyWriteToLostPage(const WriteRecord& record, DirectoryEntry& entry) {
 }
 
 }  // namespace
+
+uint32_t GetMaxPassStepCount(const Geometry& geometry) {
+  return std::clamp(geometry.zone_count / kZonesPerStep, 1U, kMaxStepCount);
+}
 
 bool ObjectIndex::NeedsLoad(const ObjectId& object) const {
   if (pages_.contains(object)) return false;
@@ -342,17 +355,21 @@ Result<void> ObjectIndex::ModifyObject(const ObjectId& object, uint64_t generati
 
 void ObjectIndex::AddDataUsage(DirectoryEntry& entry, uint64_t address, int64_t delta) {
   const uint32_t zone = context_.geometry.GetZone(address);
-  zone_usage_count_ -= entry.zones.size();
+  const int64_t old_zone_count = std::ssize(entry.zones);
   delta = AddZoneUsage(entry.zones, zone, delta);
-  zone_usage_count_ += entry.zones.size();
-  zones_.AddLiveBytes(zone, delta);
+  const int64_t zone_count_delta = std::ssize(entry.zones) - old_zone_count;
+  zone_usage_count_ += zone_count_delta;
+  zones_.AddLiveBytes(zone, delta + zone_count_delta * kDataFrameBytes);
   data_bytes_ += delta;
 }
 
 void ObjectIndex::AddPageUsage(const BlobAddress& blob, int64_t sign) {
   page_range_count_ += sign * blob.ranges.size();
   for (const DiskRange& range : blob.ranges) {
-    zones_.AddLiveBytes(context_.geometry.GetZone(range.address), sign * static_cast<int64_t>(range.length));
+    if (range.length == 0) continue;
+    const uint32_t zone = context_.geometry.GetZone(range.address);
+    zones_.AddPageRanges(zone, sign);
+    zones_.AddLiveBytes(zone, sign * static_cast<int64_t>(range.length + kPageFrameBytes / 2));
     page_bytes_ += sign * range.length;
   }
 }
@@ -377,13 +394,15 @@ void ObjectIndex::UpdateCacheTotals(const Page& page, int64_t sign) {
   if (page.state == PageState::kDirty) dirty_memory_bytes_ += sign * size;
   const uint64_t encoded_bytes =
       page.extents.GetEncodedBytes() + GetParitySize(page.extents.GetEncodedBytes());
-  if (page.state != PageState::kClean)
-    page_bytes_ += sign * (encoded_bytes - std::min(encoded_bytes, page.base_bytes));
+  if (page.state == PageState::kClean) return;
+  page_bytes_ += sign * (encoded_bytes - std::min(encoded_bytes, page.base_bytes));
+  if (page.base_bytes == 0 || page.extents.GetEncodedBytes() > kMinBaseToDeltaRatio * kSmallDeltaBytes)
+    growing_page_count_ += sign;
 }
 
 void ObjectIndex::ReleaseObject(const ObjectId& object, DirectoryEntry& entry) {
   for (const ZoneUsage& usage : entry.zones) {
-    zones_.AddLiveBytes(usage.zone, -int64_t{usage.bytes});
+    zones_.AddLiveBytes(usage.zone, -(usage.bytes + kDataFrameBytes));
     zones_.RecordDeletion(usage.zone);
     data_bytes_ -= usage.bytes;
   }
@@ -406,6 +425,7 @@ void ObjectIndex::DropObjects(const ObjectId& first, const ObjectId& last) {
   for (auto row = rows.lower_bound(first); row != rows.end() && row->first <= last; row = rows.erase(row)) {
     ReleaseObject(row->first, row->second);
     SetDamage(row->first, row->second, ObjectDamage::kNone);
+    ++erased_row_count_;
   }
 }
 
@@ -458,6 +478,7 @@ std::vector<EncodedPage> ObjectIndex::TakeDirtyPages() {
   dirty_memory_bytes_ = 0;
   largest_dirty_page_bytes_ = 0;
   replay_load_count_ = 0;
+  erased_row_count_ = 0;
   has_restored_pages_ = false;
   return encoded_pages;
 }
@@ -487,8 +508,38 @@ void ObjectIndex::SetPageAddress(const ObjectId& object, bool is_delta, const Bl
 double ObjectIndex::GetDirtyFraction() const {
   // Without the exception, one page larger than the cache would cause a checkpoint for each write.
   const uint64_t dirty_bytes = dirty_memory_bytes_ - std::min(dirty_memory_bytes_, largest_dirty_page_bytes_);
-  const double limit = std::max(cache_bytes_ * kMaxDirtyCacheFraction, kMinDirtyLimit);
-  return std::max(dirty_bytes / limit, replay_load_count_ / kMaxReplayLoadCount);
+  return std::max(dirty_bytes / GetDirtyMemoryLimit(),
+                  static_cast<double>(replay_load_count_) / GetReplayLoadLimit());
+}
+
+double ObjectIndex::GetDirtyMemoryLimit() const {
+  return std::max(cache_bytes_ * kMaxDirtyCacheFraction, kMinDirtyLimit);
+}
+
+// The gap is a step of the pass, in two copies. To clean a zone with one, the cleaner needs another
+// checkpoint.
+uint64_t ObjectIndex::GetCheckpointGap() const {
+  return std::min(2 * GetDirectoryBytes() / GetMaxPassStepCount(context_.geometry),
+                  context_.geometry.zone_size);
+}
+
+uint64_t ObjectIndex::GetReplayLoadLimit() const {
+  const uint64_t gap_space_bytes = context_.geometry.GetTotalBytes() / kGapSpaceDivisor;
+  return std::max(kReplayLoadLimit, directory_.rows().size() * GetCheckpointGap() / gap_space_bytes);
+}
+
+uint64_t ObjectIndex::GetPagesPerCheckpoint() const {
+  return std::min(GetReplayLoadLimit(), static_cast<uint64_t>(GetDirtyMemoryLimit()) / kSmallPageMemoryBytes);
+}
+
+uint64_t ObjectIndex::GetUnreclaimableBytes() const {
+  return zone_usage_count_ * kDataFrameBytes +
+         directory_.rows().size() * GetCheckpointGap() / GetPagesPerCheckpoint();
+}
+
+uint64_t ObjectIndex::GetPageMoveOverhead() const {
+  return 2 * GetDirectoryBytes() / std::max<uint64_t>(directory_.rows().size(), 1) +
+         GetCheckpointGap() / GetPagesPerCheckpoint();
 }
 
 Result<void> ObjectIndex::FinishRestore() {
@@ -504,7 +555,7 @@ Result<void> ObjectIndex::FinishRestore() {
                        object.group, object.file, object.segment);
     }
     for (const ZoneUsage& usage : entry.zones) {
-      zones_.AddLiveBytes(usage.zone, usage.bytes);
+      zones_.AddLiveBytes(usage.zone, usage.bytes + kDataFrameBytes);
       data_bytes_ += usage.bytes;
     }
     zone_usage_count_ += entry.zones.size();
@@ -516,10 +567,9 @@ Result<void> ObjectIndex::FinishRestore() {
 }
 
 uint64_t ObjectIndex::GetDirectoryBytes() const {
-  const uint64_t range_count =
-      page_range_count_ + (pages_.size() - clean_pages_.size()) * kTypicalPageRangeCount;
+  const uint64_t range_count = page_range_count_ + growing_page_count_ * kTypicalPageRangeCount;
   return directory_.rows().size() * (kEncodedKeySize + kEncodedEntrySize) + range_count * sizeof(DiskRange) +
-         zone_usage_count_ * sizeof(ZoneUsage) + directory_.GetChangedCount() * kEncodedKeySize;
+         zone_usage_count_ * sizeof(ZoneUsage) + erased_row_count_ * kEncodedKeySize;
 }
 
 }  // namespace fairfs::store

@@ -15,6 +15,12 @@
 
 namespace fairfs::store {
 
+// The frames of a page and of its parity.
+inline constexpr uint64_t kPageFrameBytes = 2 * (sizeof(FrameHeader) + 8);
+
+// Returns the most checkpoints that a pass over the tables may take.
+uint32_t GetMaxPassStepCount(const Geometry& geometry);
+
 struct ZoneUsage {
   uint32_t zone = 0;
   uint32_t bytes = 0;
@@ -99,6 +105,10 @@ class ObjectIndex {
   uint64_t GetDataBytes() const { return data_bytes_; }  // In whole checksum blocks.
   uint64_t GetPageBytes() const { return page_bytes_; }  // Of all pages, clean or not, with parity.
   uint64_t GetDirectoryBytes() const;                    // When encoded.
+  // Returns the space around the data and the pages that cleaning cannot free, because it would take as much.
+  uint64_t GetUnreclaimableBytes() const;
+  // Returns the bytes that checkpoints write beside each page: its row, and its share of the gap.
+  uint64_t GetPageMoveOverhead() const;
 
  private:
   enum class PageState : uint8_t { kClean, kDirty, kWriting };
@@ -122,6 +132,13 @@ class ObjectIndex {
   // Makes the next checkpoint write the delta again, or the whole page if `is_base_included`.
   void RewritePage(const ObjectId& object, bool is_base_included);
   void SetDamage(const ObjectId& object, DirectoryEntry& entry, ObjectDamage damage);
+  // Returns the space that each checkpoint leaves between its pages and those of the next one.
+  uint64_t GetCheckpointGap() const;
+  // Returns the number of stored pages that may change between two checkpoints.
+  uint64_t GetReplayLoadLimit() const;
+  double GetDirtyMemoryLimit() const;
+  // Returns the number of small pages that cause a checkpoint.
+  uint64_t GetPagesPerCheckpoint() const;
   void AddDataUsage(DirectoryEntry& entry, uint64_t address, int64_t delta);
   void AddPageUsage(const BlobAddress& blob, int64_t sign);
   // The zones of `blob` are released only by a checkpoint that no longer refers to it.
@@ -160,6 +177,8 @@ class ObjectIndex {
   uint64_t data_bytes_ = 0;
   uint64_t page_bytes_ = 0;
   uint64_t page_range_count_ = 0;
+  uint64_t growing_page_count_ = 0;  // The pages whose rows gain ranges when they are written.
+  uint64_t erased_row_count_ = 0;    // Since the last checkpoint.
   uint64_t zone_usage_count_ = 0;
   uint64_t memory_bytes_ = 0;
   uint64_t dirty_memory_bytes_ = 0;

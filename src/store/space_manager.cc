@@ -8,7 +8,6 @@ namespace {
 constexpr uint64_t kFrameAllowance = 16 * kKiB;  // For a frame's header, entry and padding.
 constexpr uint64_t kMaxFrameSize = kMaxStripeUnit + 64 * kKiB;
 constexpr uint64_t kCheckpointOverhead = 32 * kKiB;
-constexpr uint64_t kEncodedPageOverhead = 2 * (sizeof(FrameHeader) + 8);  // With the frame of its parity.
 constexpr uint64_t kMetadataReserve = 256 * kKiB;
 constexpr uint32_t kMaxUnproductiveCheckpointCount = 8;
 constexpr Duration kStallRetryInterval = 10s;
@@ -66,7 +65,7 @@ void SpaceManager::SetSpareTime(bool has_spare_time) {
 
 uint64_t SpaceManager::GetCheckpointBound() const {
   const ObjectIndex& objects = index_.objects();
-  return objects.GetPageBytes() + objects.directory().rows().size() * kEncodedPageOverhead +
+  return objects.GetPageBytes() + objects.directory().rows().size() * kPageFrameBytes +
          2 * index_.GetTableBytes() + kCheckpointOverhead;
 }
 
@@ -80,15 +79,21 @@ uint64_t SpaceManager::GetReserve(bool has_payload) const {
          (has_payload ? kMetadataReserve : 0);
 }
 
-uint64_t SpaceManager::GetUsedBytes() const {
-  const uint64_t index_bytes = 4 * GetCheckpointBound();  // The stored index and the reserve for it.
+// Until a pass ends, the tables of the one before it stay too.
+uint64_t SpaceManager::GetCleaningSlack() const {
+  return 2 * index_.GetTableBytes() + index_.objects().GetUnreclaimableBytes();
+}
+
+uint64_t SpaceManager::GetUsedBytes(uint64_t slack_bytes) const {
+  // The stored index and the reserve for it.
+  const uint64_t index_bytes = 4 * GetCheckpointBound() + slack_bytes;
   return index_.objects().GetDataBytes() + chunk_zones_.reserved_bytes() + index_bytes -
          std::min(index_bytes, index_allowance_bytes_);
 }
 
 StoreUsage SpaceManager::GetUsage() const {
   const uint64_t reserve_bytes = std::min(capacity_bytes_ / 64, kMaxOverwriteReserve);
-  const uint64_t unused_bytes = capacity_bytes_ - std::min(capacity_bytes_, GetUsedBytes());
+  const uint64_t unused_bytes = capacity_bytes_ - std::min(capacity_bytes_, GetUsedBytes(GetCleaningSlack()));
   const uint64_t overwrite_bytes = std::min(unused_bytes, reserve_bytes);
   return {capacity_bytes_ - reserve_bytes, unused_bytes - overwrite_bytes, overwrite_bytes};
 }
@@ -140,9 +145,11 @@ Result<bool> SpaceManager::CanAppend(uint64_t payload_size) {
 
 Result<void> SpaceManager::CheckCapacity(uint64_t byte_count) const {
   if (const auto& failure = log_.failure()) return tl::unexpected(*failure);
-  if (GetUsedBytes() + byte_count <= capacity_bytes_ + repair_reserve_bytes_) return {};
+  // A merge may use the slack, because its group serves nothing until it ends. Earlier releases left none.
+  const uint64_t used_bytes = GetUsedBytes(/*slack_bytes=*/0);
+  if (used_bytes + byte_count <= capacity_bytes_ + repair_reserve_bytes_) return {};
   return MakeError(ErrorCode::kNoSpace, "the disk is full: {} bytes are in use of a capacity of {}",
-                   GetUsedBytes(), capacity_bytes_);
+                   used_bytes, capacity_bytes_);
 }
 
 Result<bool> SpaceManager::OpenChunkZone(uint64_t stream) {
@@ -174,7 +181,10 @@ Result<bool> SpaceManager::CheckSpace(uint64_t payload_size, uint64_t required_b
   if (!IsStalled()) return false;
   const uint64_t reserve_bytes = payload_size == 0 ? GetCleanerReserve() : GetReserve(true);
   if (log_.GetAvailableBytes() >= reserve_bytes + payload_size + kFrameAllowance) return true;
-  return MakeError(ErrorCode::kNoSpace, "the disk is full: cleaning cannot free {} bytes", payload_size);
+  if (record_count_at_stall_ == record_count_)
+    return MakeError(ErrorCode::kNoSpace, "the disk is full: cleaning cannot free {} bytes", payload_size);
+  ResetStallDetection();  // The records since the stall may have left garbage.
+  return false;
 }
 
 Result<bool> SpaceManager::CanAppendReserved(uint64_t payload_size) {
@@ -193,7 +203,8 @@ void SpaceManager::NotifyRecordAppended(uint64_t payload_size, uint64_t frame_si
   ++record_count_;
   if (zone_claim_bytes_)
     zone_claim_bytes_ = std::min(*zone_claim_bytes_ + payload_size, context_.geometry.zone_size);
-  ResetStallDetection();
+  // To detect a stall takes several checkpoints, which must not be repeated for each record.
+  if (!IsStalled() || log_.head_position() > stall_position_ + batch_bytes_ / 4) ResetStallDetection();
   const uint64_t growth = 4 * (frame_size - payload_size);
   pending_index_growth_ += growth;
   pending_growths_.emplace_back(log_.head_position(), growth);
@@ -249,7 +260,8 @@ void SpaceManager::StartCleanerIfNeeded() {
   // Frames that fail this reserve end the run, so a run that starts must be able to copy something.
   const uint64_t reserve_bytes = GetCleanerReserve() + kFrameAllowance;
   const uint64_t spare_bytes = log_.GetAvailableBytes() - std::min(log_.GetAvailableBytes(), reserve_bytes);
-  const std::optional<uint32_t> victim = zones_.SelectVictim(std::min(max_live_bytes, spare_bytes / 9 * 8));
+  const std::optional<uint32_t> victim = zones_.SelectVictim(std::min(max_live_bytes, spare_bytes / 9 * 8),
+                                                             index_.objects().GetPageMoveOverhead() / 2);
   if (victim) cleaner_.CleanZone(*victim);
 }
 
@@ -280,6 +292,10 @@ void SpaceManager::StartCheckpoint(bool is_full) {
     const uint64_t prospective_bytes = GetProspectiveBytes() - cleaner_.GetCleanedBytes();
     checkpoint_end_time_ = context_.executor.GetTime();
     const bool is_productive = prospective_bytes > max_prospective_bytes_;
+    if (!IsStalled()) {
+      stall_position_ = log_.head_position();
+      record_count_at_stall_ = record_count_;
+    }
     unproductive_checkpoint_count_ = is_productive ? 0 : unproductive_checkpoint_count_ + 1;
     max_prospective_bytes_ = std::max(max_prospective_bytes_, prospective_bytes);
   });

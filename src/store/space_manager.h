@@ -43,7 +43,9 @@ class SpaceManager final : private Cleaner::Controller {
   // Returns an upper bound of the size of the next checkpoint.
   uint64_t GetCheckpointBound() const;
   uint64_t GetReserve(bool has_payload) const;
-  uint64_t GetUsedBytes() const;
+  // Returns the space that must stay unused for cleaning to free more than its checkpoints take.
+  uint64_t GetCleaningSlack() const;
+  uint64_t GetUsedBytes(uint64_t slack_bytes) const;
   // Returns the available bytes plus those that become available without further cleaning.
   uint64_t GetProspectiveBytes() const;
   bool HasSpace(uint64_t payload_size) const;
@@ -97,9 +99,12 @@ class SpaceManager final : private Cleaner::Controller {
   uint64_t pending_index_growth_ = 0;  // An upper bound for the records that are not applied yet.
   std::deque<std::pair<uint64_t, uint64_t>> pending_growths_;  // The end position and growth of each.
 
-  // The checkpoints since the last record that did not raise the prospective bytes above their maximum.
+  // The checkpoints since ResetStallDetection that did not raise the prospective bytes above their maximum.
   uint32_t unproductive_checkpoint_count_ = 0;
   uint64_t max_prospective_bytes_ = 0;
+  // As of the checkpoint that completed the count.
+  uint64_t stall_position_ = 0;
+  uint64_t record_count_at_stall_ = 0;
   TimePoint checkpoint_end_time_;
 };
 

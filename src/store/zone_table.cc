@@ -7,6 +7,8 @@ namespace {
 
 // The seeks and flushes of cleaning one zone, as a fraction of the zone's transfer time.
 constexpr double kFixedCleaningCost = 0.3;
+// A zone whose cleaning is estimated to free nothing is the last choice.
+constexpr double kMinGainFraction = 1.0 / 128;
 
 }  // namespace
 
@@ -127,7 +129,7 @@ void ZoneTable::FreeUnpinnedZones() {
   });
 }
 
-std::optional<uint32_t> ZoneTable::SelectVictim(uint64_t max_live_bytes) const {
+std::optional<uint32_t> ZoneTable::SelectVictim(uint64_t max_live_bytes, uint64_t page_range_overhead) const {
   const auto zone_size = static_cast<double>(geometry_.zone_size);
   // The most zones that the log could fill before it needs a given one again.
   const double max_age = std::max(1.0, static_cast<double>(zones_.size()) - total_live_bytes_ / zone_size);
@@ -139,8 +141,8 @@ std::optional<uint32_t> ZoneTable::SelectVictim(uint64_t max_live_bytes) const {
         zone.live_bytes > max_live_bytes) {
       continue;
     }
-    const double live_fraction = zone.live_bytes / zone_size;
-    double score = (1 - live_fraction) / (2 * live_fraction + kFixedCleaningCost);
+    const double copy_fraction = (zone.live_bytes + zone.page_range_count * page_range_overhead) / zone_size;
+    double score = std::max(1 - copy_fraction, kMinGainFraction) / (2 * copy_fraction + kFixedCleaningCost);
     // What a deletion leaves of recent data is likely to be deleted soon too, which frees the zone for
     // nothing.
     if (zone.has_deletions && zone.end_log_index != 0) {

@@ -16,6 +16,8 @@ class ZoneTable {
   explicit ZoneTable(const Superblock& superblock);
 
   void AddLiveBytes(uint32_t zone, int64_t delta);
+  // Counts the disk ranges of index pages and of their parity.
+  void AddPageRanges(uint32_t zone, int64_t delta) { zones_[zone].page_range_count += delta; }
   // Reports that the zone has lost bytes to the deletion of an object.
   void RecordDeletion(uint32_t zone) { zones_[zone].has_deletions = true; }
   uint64_t GetLiveBytes(uint32_t zone) const { return zones_[zone].live_bytes; }
@@ -48,8 +50,9 @@ class ZoneTable {
   // Returns the size of the released zones that still have a pin.
   uint64_t GetPinnedBytes() const { return released_zones_.size() * geometry_.zone_size; }
   // Returns the zone that is best to clean among the closed ones with 1 to `max_live_bytes` live bytes,
-  // except those of the checkpoint. See journal/cleaner.md.
-  std::optional<uint32_t> SelectVictim(uint64_t max_live_bytes) const;
+  // except those of the checkpoint. Moving a page's range takes `page_range_overhead` more bytes than it has.
+  // See journal/cleaner.md.
+  std::optional<uint32_t> SelectVictim(uint64_t max_live_bytes, uint64_t page_range_overhead) const;
 
  private:
   enum class State : uint8_t { kFree, kOpen, kClosed, kReleased };
@@ -57,6 +60,7 @@ class ZoneTable {
   struct Zone {
     uint64_t live_bytes = 0;
     uint64_t end_log_index = 0;  // Follows its log index. 0 outside the log, or if it is unknown.
+    uint32_t page_range_count = 0;
     State state = State::kClosed;
     bool has_checkpoint = false;
     bool has_deletions = false;  // Since it was last free.
