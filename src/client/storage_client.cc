@@ -388,7 +388,8 @@ void StorageClient::HandleSuccess(PendingRequest& pending, const Attempt& attemp
   }
   TimePoint min_time = TimePoint::min();
   if (request.source != nullptr) {
-    if (request.source->pacer.RecordRequest(executor_.GetTime() - pending.submit_time)) {
+    if (request.source->pacer.RecordRequest(executor_.GetTime() - pending.submit_time) &&
+        request.may_be_paced) {
       const Duration min_latency = std::clamp<Duration>(result.receipt.min_latency, 0s, kMaxMinLatency);
       min_time = request.operation_start_time + min_latency;
       // The delay must not make the operation miss its deadline.
@@ -450,10 +451,20 @@ void StorageClient::CompleteRequest(PendingRequest& pending, Result<StorageReply
   pending.request.write.may_have_taken_effect = pending.MayHaveTakenEffect();
   auto node = requests_.extract(pending.id);
   if (blocked_channel != nullptr) DrainChannel(*blocked_channel);
-  if (min_time <= executor_.GetTime()) return pending.done(pending.request, std::move(result));
-  executor_.ScheduleAt(min_time, [owned = std::move(node.mapped()), result = std::move(result)]() mutable {
-    owned->done(owned->request, std::move(result));
-  });
+  DeliverResult(std::move(node.mapped()), std::move(result), min_time);
+}
+
+void StorageClient::DeliverResult(std::unique_ptr<PendingRequest> pending, Result<StorageReply> result,
+                                  TimePoint min_time) {
+  const TimePoint now = executor_.GetTime();
+  const Deadline& deadline = pending->request.deadline;
+  if (min_time <= now || deadline.IsCancelled()) return pending->done(pending->request, std::move(result));
+  const TimePoint check_time =
+      deadline.cancellation ? std::min(min_time, now + kDeadlineCheckInterval) : min_time;
+  executor_.ScheduleAt(check_time,
+                       [this, pending = std::move(pending), result = std::move(result), min_time]() mutable {
+                         DeliverResult(std::move(pending), std::move(result), min_time);
+                       });
 }
 
 // A server that has started since an estimate was made may have an earlier clock. It refuses a write whose

@@ -60,6 +60,8 @@ struct StorageRequest {
   Deadline deadline;
   RequestSource* source = nullptr;  // Must outlive the request. Null for kDataEnd.
   bool ignores_lost_locks = false;  // The argument of `source->may_write`.
+  // False for a step of an operation that other clients wait for, which ignores ServiceReceipt::min_latency.
+  bool may_be_paced = true;
   // If set, returns WriteRequest::max_age for each attempt, or nothing to withdraw the write.
   std::function<std::optional<Duration>()> get_max_age;
 };
@@ -181,6 +183,9 @@ class StorageClient {
   // Invokes the request's callback, but not before `min_time`.
   void CompleteRequest(PendingRequest& pending, Result<StorageReply> result,
                        TimePoint min_time = TimePoint::min());
+  // Invokes the callback of a completed request at `min_time`, or once its operation is cancelled.
+  void DeliverResult(std::unique_ptr<PendingRequest> pending, Result<StorageReply> result,
+                     TimePoint min_time);
   void InvalidateClockOrigins();
   void HandleMapChange();
   void ScheduleCheck();

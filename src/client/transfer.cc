@@ -406,6 +406,7 @@ class EmptinessCheck final : public Transfer {
 
  private:
   void SendPiece(Piece piece, StorageRequest request) override {
+    request.may_be_paced = false;  // It precedes a write, under the append lock.
     context().storage.Submit(std::move(request), [this, self = shared_from_this(), piece](
                                                      const StorageRequest& sent, Result<StorageReply> reply) {
       if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
@@ -587,6 +588,9 @@ class WriteTransfer final : public Transfer {
     request.kind = RequestKind::kWrite;
     request.write = piece.write;
     request.ignores_lost_locks = append_part_ && append_part_->is_reserved;
+    // The units of an append and the kernel's dirty pages are written in turn, so their delays would add up
+    // while other clients wait for the append lock or for access to the file.
+    request.may_be_paced = !append_part_ && !(condition_ && condition_->is_dirty_page);
     request.settled_prefix = {piece.generation, access().file->settled_size->GetLowestWriteOffset()};
     if ((condition_ && !condition_->may_replace_any_data) || is_under_lock_)
       request.version_limit = piece.version_limit;
