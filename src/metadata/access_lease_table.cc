@@ -138,7 +138,7 @@ bool AccessLeaseTable::RecallConflicts(FileId id, LeasedFile& file, const Reques
 void AccessLeaseTable::Recall(FileId id, Lease& lease) {
   LeaseHolder& holder = *lease.holder;
   const auto send_notice = [&](const LeaseNotice& notice, Task done) {
-    const auto barrier = std::make_shared<NoticeBarrier>();
+    auto barrier = std::make_shared<NoticeBarrier>();
     LeaseHolders::AddBarrier(holder, holders_.SendNotice(holder, notice), barrier);
     barrier->Wait(lifetime_.Guard([done = std::move(done)](const Result<void>& acknowledged) mutable {
       if (acknowledged) done();

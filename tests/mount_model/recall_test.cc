@@ -69,7 +69,7 @@ class RecallTest : public testing::Test {
 
   // Returns the page, which is empty until it has been read.
   std::shared_ptr<std::string> StartLoad(SimulatedMount& mount) {
-    const auto loaded = std::make_shared<std::string>();
+    auto loaded = std::make_shared<std::string>();
     mount.kernel().AccessPage(0, [loaded](std::string& page, uint64_t) {
       *loaded = page;
       return false;
