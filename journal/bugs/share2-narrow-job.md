@@ -1,4 +1,4 @@
-# SHARE2: a narrow job stalls a wide reader (fixed)
+# SHARE2: a narrow job stalls a wide reader (narrowed)
 
 **Found by** the scaling runs, and reproduced by a model tester: beside a writer of weight 8 on two of twelve servers, reads of a wide reader waited over 20 s.
 
@@ -31,7 +31,12 @@ The change was not adopted, because more jobs missed their share in 320 mixes (`
 
 With the whole floor from 1.2 s on, `RecoveryTest.SharesRecoverAfterServerRestarts` failed. Letting the wait in the client also pay off an admitted request's debt doubled the mixes below 0.8 of the max-min share.
 
-## Fix
+## Partial fix
 
 Reads avoid the bottleneck, a bounded overdraft admits the gathered requests, and clients delay the others. [gathered-requests.md](../gathered-requests.md) has the design.
 The tests are `WaitTest.StreamingReader*`, `WaitTest.WideOverwriter*` and `FairnessTest.SharesAndAdmittedWaitHoldBehindTwoContendedDisks`.
+
+## What remains open
+
+The slowest request of three workloads still took 2.13 to 2.27 s. In 13 of 160 random mixes, a job with under 1 s of its share in flight waited over 2 s from end to end.
+The worst is seed 810116 on nearline disks, at 10.2 s. Its cause has not been traced, and `OpenBugTest.Share2*` is expected to fail on it.

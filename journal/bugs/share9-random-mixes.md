@@ -5,4 +5,4 @@
 - **Failed attempt.** That floor improved both, but left more of 48 other mixes below their share.
 - **Tests.** `OpenBugTest.Share9*`, which are expected to fail.
 
-The long waits had the cause of SHARE2, and [its fix](../gathered-requests.md) turned that test into `WaitTest.RandomMix*`. The shares remain open.
+The long waits had the cause of SHARE2, and [its fix](../gathered-requests.md) turned that test into `WaitTest.RandomMix*`. The shares remain open, and SHARE2 has the remaining waits.

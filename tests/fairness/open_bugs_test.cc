@@ -52,6 +52,15 @@ TEST(OpenBugTest, Share8RestartReadsWaitAfterTheShareFalls) {
   ExpectExcessiveLatency(simulation.GetLatencyPercentile(0, 1));
 }
 
+// See journal/bugs/share2-narrow-job.md.
+TEST(OpenBugTest, Share2RequestOfARandomMixWaitsForSeconds) {
+  MixLimits limits{.max_disk_count = 8, .max_job_count = 40, .disk_bytes_per_s = 32 * kMiB};
+  limits.disk_model = kNearlineDisk;
+  Simulation simulation(GenerateMix(810116, limits));
+  const Duration max_latency = MeasureMix(simulation, 9s, 12s).max_latency;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(ConvertToSeconds(max_latency), 2), "max_latency");
+}
+
 TEST(OpenBugTest, Share9JobOfARandomMixMissesItsMaxMinShare) {
   const double min_share = MeasureRandomMix(50013).min_share;
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(min_share, 0.8), "min_share");
