@@ -65,6 +65,7 @@ The figures are from one machine at a load average of about 100. `tests/mount_mo
 - The longer turn alone (100 ms) made the mapper lose its leases, and the writer wait 2.5 s: an invalidation writes back one page at a time. A drop that meets a dirty page now runs 32 invalidations,
   which gave 0.8 to 1.3 s. The turn was then halved for a margin.
 - The release of a closed lock cannot wait for the write-backs, because they wait for it. So the stores are marked as failed at once, and only the reply waits.
+- The longer turns cost latency. With 12 processes that store, write and read one file on three mounts, the longest calls rose from 0.1 to 0.25 s to 0.25 to 0.8 s (runs at different times).
 - Two writers beside a `sendfile` that is limited to 1 MiB/s went from 7 to 282 writes a second, of 710 alone. A recall still waits up to 1 s for the limited reads.
 
 ## What stays, and why
