@@ -55,7 +55,8 @@ Similar variants differ by two or three mixes, so only large differences mean an
 - With seeks of 12 ms an admitted request waited 2.1 s, so the deadline leaves time for a whole turn.
 - Deleting the forgiveness of debt lowered a share after a repair from 0.80 to 0.75. Floor tags are what protects a job from false notes. Both stay.
 - Each stripe unit of an append was delayed by itself, under the append lock: a record of 4 MiB blocked another client's append for 76 s, and an append with a timeout of 1 s failed.
-  Eight write-backs of dirty pages took 12 s, and a recall of access waits for those. So neither is paced, and a cancellation ends any delay (`PacingTest`).
+  Eight write-backs of dirty pages took 12 s, and a recall of access waits for those. Twenty buffered overwrites delayed another client's open by 30 s.
+  So none of these is paced, and a cancellation ends any delay (`PacingTest`).
 
 ## What remains
 

@@ -18,6 +18,7 @@ class BufferGrant : public std::enable_shared_from_this<BufferGrant> {
       : context_(context), handle_(std::move(handle)), number_(number), confirmation_time_(request_time) {}
 
   uint64_t number() const { return number_; }
+  bool is_revoked() const { return is_revoked_; }
   // Returns whether a new write may be buffered, and renews the confirmation in the background.
   bool AdmitWrite();
   // Whether no other client can have written the file since the grant.

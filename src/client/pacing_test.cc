@@ -15,10 +15,16 @@ class PacingTest : public ClientTest {
       if (request.type == ReadRequest::kType) AddMinLatency<ReadReply>(done);
       return false;
     };
-    // One slow request after many fast ones makes the handle obey the minimum latency.
-    for (int index = 0; index < 16; ++index) ASSERT_OK(Write(*file, 0, "old"));
-    reply_delay = 1s;
-    ASSERT_OK(Write(*file, 0, "old"));
+    StartPacing();
+  }
+
+  // One slow request after many fast ones makes `file` obey the minimum latency.
+  void StartPacing() {
+    for (int index = 0; index <= 16; ++index) {
+      if (index == 16) reply_delay = 1s;
+      ASSERT_OK(Write(*file, 0, "old"));
+      ASSERT_OK(Sync(*file));
+    }
     reply_delay = 0s;
     start_time = executor.GetTime();
   }
@@ -102,6 +108,19 @@ TEST_F(PacingTest, WriteBackOfDirtyPagesIsNotDelayed) {
     }));
   }
   EXPECT_LT(GetElapsedSeconds(), 1);
+}
+
+TEST_F(PacingTest, BufferedOverwritesDoNotDelayAnotherClientsOpen) {
+  ASSERT_OK(Close(*file));
+  file = Wait<std::shared_ptr<FileHandle>>([&](auto done) {
+           first.core.Open({.path = {.path = "file"}, .is_writable = true, .buffers_by_default = true}, kMiB,
+                           {}, std::move(done));
+         }).value();
+  StartPacing();
+  for (int index = 0; index < 20; ++index) ASSERT_OK(Write(*file, 0, std::to_string(100 + index)));
+  ASSERT_TRUE(file->HasBufferedWrites());
+  EXPECT_EQ(Read(*Open(second), 0, 3), "119");
+  EXPECT_LT(GetElapsedSeconds(), 2);
 }
 
 TEST_F(PacingTest, ReadThatBothReplicasDivertIsServedByOne) {

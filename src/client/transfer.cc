@@ -453,6 +453,8 @@ class WriteTransfer final : public Transfer {
     this->access().file->settled_size->BeginWrite(lowest_offset_);
   }
 
+  void set_may_be_paced(bool may_be_paced) { may_be_paced_ = may_be_paced; }
+
  private:
   struct FencingHolder {
     std::shared_ptr<HandleState> handle;
@@ -590,7 +592,7 @@ class WriteTransfer final : public Transfer {
     request.ignores_lost_locks = append_part_ && append_part_->is_reserved;
     // The units of an append and the kernel's dirty pages are written in turn, so their delays would add up
     // while other clients wait for the append lock or for access to the file.
-    request.may_be_paced = !append_part_ && !(condition_ && condition_->is_dirty_page);
+    request.may_be_paced = may_be_paced_ && !append_part_ && !(condition_ && condition_->is_dirty_page);
     request.settled_prefix = {piece.generation, access().file->settled_size->GetLowestWriteOffset()};
     if ((condition_ && !condition_->may_replace_any_data) || is_under_lock_)
       request.version_limit = piece.version_limit;
@@ -670,6 +672,7 @@ class WriteTransfer final : public Transfer {
   // However long such a write is delayed, it must not replace the data of the lock's next holder.
   const bool is_under_lock_;
   Callback<void> done_;
+  bool may_be_paced_ = true;
   bool has_taken_effect_ = false;
   bool has_unknown_outcome_ = false;
 };
@@ -684,13 +687,14 @@ void StartRead(HandleAccess access, std::span<const ReadExtent> extents, bool is
 }
 
 void StartWrite(HandleAccess access, std::span<const WriteExtent> extents, Deadline deadline,
-                Callback<void> done, std::optional<WriteCondition> condition) {
+                Callback<void> done, std::optional<WriteCondition> condition, bool may_be_paced) {
   const uint64_t lowest_offset =
       extents.empty() ? kMaxFileSize : std::ranges::min(extents, {}, &WriteExtent::offset).offset;
   done = VerifyUserLocksAfter(*access.handle, deadline, std::move(done));
-  std::make_shared<WriteTransfer>(std::move(access), lowest_offset, std::move(deadline), std::move(condition),
-                                  std::move(done))
-      ->Start(extents);
+  const auto transfer = std::make_shared<WriteTransfer>(std::move(access), lowest_offset, std::move(deadline),
+                                                        std::move(condition), std::move(done));
+  transfer->set_may_be_paced(may_be_paced);
+  transfer->Start(extents);
 }
 
 void StartAppendingWrite(HandleAccess access, const WriteExtent& extent, const AppendPart& part,

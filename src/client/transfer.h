@@ -11,9 +11,11 @@ namespace fairfs {
 void StartRead(HandleAccess access, std::span<const ReadExtent> extents, bool is_streaming, Deadline deadline,
                Callback<std::vector<size_t>> done);
 
-// If a write fails with a retryable error, no part of it has taken effect.
+// If a write fails with a retryable error, no part of it has taken effect. See StorageRequest for
+// `may_be_paced`.
 void StartWrite(HandleAccess access, std::span<const WriteExtent> extents, Deadline deadline,
-                Callback<void> done, std::optional<WriteCondition> condition = std::nullopt);
+                Callback<void> done, std::optional<WriteCondition> condition = std::nullopt,
+                bool may_be_paced = true);
 
 struct AppendPart {
   uint64_t generation = 0;   // Of the file. The write takes effect in no other.

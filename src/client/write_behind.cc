@@ -106,6 +106,8 @@ void WriteBehindBuffer::SendEntry(const std::shared_ptr<SharedFile>& file,
     std::optional<WriteCondition> condition;
     if (entry->grant) condition = WriteCondition{[grant = entry->grant] { return grant->IsConfirmed(); }};
     const WriteExtent extent{entry->offset, entry->data};
+    // Overlapping entries are sent in turn, and another client's open waits for all of a revoked grant.
+    const bool may_be_paced = !entry->grant || !entry->grant->is_revoked();
     StartWrite(
         {file, entry->handle}, {&extent, 1}, file->context.metadata.MakeDeadline({}),
         [this, file, entry](Result<void> result) {
@@ -115,7 +117,7 @@ void WriteBehindBuffer::SendEntry(const std::shared_ptr<SharedFile>& file,
           }
           HandleResult(file, *entry, std::move(result));
         },
-        std::move(condition));
+        std::move(condition), may_be_paced);
   };
   entry->grant ? entry->grant->WaitUntilConfirmed(std::move(send)) : send({});
 }
