@@ -38,8 +38,17 @@ A tester and a review found four more faults in the first version:
 | The loss of the lock charged the whole reserved range without a quota check | The reservation is checked and charged up to its last segment. So an append that a quota would cut short now fails whole |
 
 `AppendFaultTest` runs three appenders, a reader and `fallocate` under seeded partitions. No byte may change once it was read, and each acknowledged record must be whole.
+From seed 12 on, calls also time out; 200 seeds passed. The test detected these planted bugs:
+
+| Planted bug | Seeds that failed |
+| --- | --- |
+| The loss of the lock does not extend the file | 2 of 12 |
+| A reader cancels no expired reservation | 2 of 12 |
+| A small append ignores the loss of its lock | 1 of 12 |
+| A call that times out takes a new sequence | 10 of 200, first 21 |
+| A contested reservation loses its lock after 2 s | 0 of 12; `ContestedAppendTest` detects it |
 
 ## Cost
 
 By the code, not measured: one more metadata read after each round, one more metadata change for a write of unknown flags that spans stripe units, and the append lock for a `fallocate` beside an append.
-So that call now waits up to 7 s behind an appender that has lost its storage servers, which makes `history/append_lands_inside_file` take minutes.
+So that call now waits up to 7 s behind an appender that has lost its storage servers, which makes `history/append_lands_inside_file` take 340 s: each of its 40 partitions ends only after that call.

@@ -23,7 +23,8 @@ class AppendFaultTest : public ClientTest, public testing::WithParamInterface<ui
     Record& record = records.emplace_back(Record{std::string(length, static_cast<char>(records.size() + 1))});
     // A fault that began at a random time would seldom meet an append.
     if (random() % 2 == 0) messages_until_fault[GetHost(appender)] = 1 + random() % 8;
-    files[appender]->Append(record.data, {kNoTimeout}, [this, &record, appender](Result<uint64_t> offset) {
+    const Duration timeout = may_calls_time_out ? 1s + DrawDuration(12s) : kNoTimeout;
+    files[appender]->Append(record.data, {timeout}, [this, &record, appender](Result<uint64_t> offset) {
       record.offset = std::move(offset);
       ++finished_count;
       executor.ScheduleAfter(DrawDuration(2s), [=, this] { StartAppend(appender); });
@@ -48,6 +49,7 @@ class AppendFaultTest : public ClientTest, public testing::WithParamInterface<ui
 
   std::mt19937_64 random{GetParam()};
   const bool may_sessions_expire = GetParam() % 2 == 0;
+  const bool may_calls_time_out = GetParam() >= 12;
   std::set<std::string, std::less<>> hosts_without_writes;
   std::map<std::string, uint64_t, std::less<>> messages_until_fault;  // By host.
   std::deque<TestClient> appenders;
@@ -83,20 +85,27 @@ TEST_P(AppendFaultTest, RecordsAreWholeAndNoByteChangesAfterItWasRead) {
   ReadFile(*reader);
   size_t total_length = 0;
   for (const Record& record : records) {
-    total_length += record.data.size();
-    if (may_sessions_expire && !*record.offset) {
+    const size_t stored_length = std::ranges::count(seen, record.data.front());
+    total_length += stored_length;
+    if (may_calls_time_out && !*record.offset &&
+        record.offset->error().code == ErrorCode::kDeadlineExceeded) {
+      EXPECT_EQ(stored_length, 0);
+      continue;
+    }
+    if ((may_sessions_expire || may_calls_time_out) && !*record.offset) {
+      EXPECT_TRUE(may_sessions_expire || stored_length == 0 || seen.find(record.data) != std::string::npos);
       EXPECT_ERROR(*record.offset, ErrorCode::kOutcomeUnknown);
       continue;
     }
     ASSERT_OK(*record.offset);
     EXPECT_TRUE(seen.substr(**record.offset, record.data.size()) == record.data) << **record.offset;
-    EXPECT_EQ(std::ranges::count(seen, record.data.front()), record.data.size());
+    EXPECT_EQ(stored_length, record.data.size());
   }
   EXPECT_TRUE(may_sessions_expire || seen.size() == total_length) << "the file has a gap";
   for (const auto& file : files) EXPECT_OK(Close(*file));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, AppendFaultTest, testing::Range<uint64_t>(0, 12));
+INSTANTIATE_TEST_SUITE_P(Seeds, AppendFaultTest, testing::Range<uint64_t>(0, 22));
 
 }  // namespace
 }  // namespace fairfs
