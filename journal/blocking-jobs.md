@@ -75,6 +75,31 @@ Three alternating runs each on an idle machine of 32 cores, against commit 0e918
 
 The stream's slowest request took 1.4 to 1.54 s. The files' minimums follow from the rates alone in virtual time. Real ranks have a longer round trip; their rates alone were not measured here.
 
+## Suspensions that idled the disks
+
+**A reservation claimed 90% of the time, whatever it was worth.** It now claims the disk time in which the other jobs would transfer its attainable bytes, plus at most as much again or half of the rest.
+The attainable rate is the job's measured rate under protection. A cell has the reserved job of weight 1, and a stream of weight 8, on 4 disks.
+
+| Reserved job | Before | After |
+| --- | --- | --- |
+| 2 readers of 4 KiB, 20 reserved, disks of 32 MiB/s (0.5, 43 with no reservation) | 1.3, 9.7; slowest request 2.3 s | 0.5, 41; 0.6 s |
+| 16 writers, 200 reserved | 133, 26 | 120, 48 |
+| 16 writers, 100 reserved | 105, 69 | 102, 76 |
+| The same with late timers | 101, 26 | 84, 64 |
+| 16 writers, 130 reserved | 133, 26 | 117, 54 |
+
+The last two rows are the price: a reservation near the job's rate alone is missed, so that the stream does not starve.
+Two variants failed. Allowing no overhead for an unattainable reservation gave 65 and 111 at 200, so a larger reservation got less than a smaller one. Estimating the capacity as the stream's rate over its
+unsuspended time fell as the suspension grew, which left the stream 27. Bytes for each second of disk time do not depend on the suspension.
+
+**A job that sent only early in each period passed the trial**, because it had no service outside its protection. Occupancy is now also bounded by twice its lowest value in a quarter of the period.
+With bursts of 100 ms at weight 8, the job and the stream had 35 and 30, and now have 6.5 and 238. Bursts of 60 to 280 ms leave the stream at least 229.
+The quarters' averages start at 1. Starting at 0 kept every new job out of the plan for a period, and failed three tests of shares and waits.
+A job that keeps one request in flight between its bursts probably still passes, like any job that is slow alone. That was not measured.
+
+**The stream's slowest request of 2.7 s on nearline disks** no longer occurred after [the change to gathered requests](gathered-requests.md), and with no change here: 1.2 to 1.3 s in `workload_model` with four seeds,
+8 to 128 ranks, and the collective. Which part of that change removed it was not traced. A test now covers the case.
+
 ## Wrong guesses
 
 - The flows' decaying sums of the counters outlive an idle period. A reader that had written its input looked far ahead, was suspended, and its p99 rose to 400 ms. The plan now has its own averages.
@@ -84,7 +109,7 @@ The stream's slowest request took 1.4 to 1.54 s. The files' minimums follow from
 ## Open
 
 - A job that is slow alone stays under 80% of its share of the bytes, because the others keep their weighted time: 4 ranks have 0.58, and the nearline writers 0.39. Strict bytes would idle the cluster for one rank.
-- On nearline disks the stream also incurs debt in its own part of the period. Its rate swings between 0 and 640, and its slowest request takes 2.7 s from end to end.
+- A large reservation leaves a stream about half of the remaining bandwidth ([SHARE167](bugs/share165-blocking-jobs.md)).
 - A stream with several seconds of its share in flight leaves the writers 0.78 of their share, probably because its requests reach their deadline during a suspension.
 - A few ranks on many disks are below the occupancy threshold. Flushing their records first, which idles no disk, would suit them.
 - System jobs are never suspended, so a repair delays blocking ranks as before.

@@ -1,6 +1,7 @@
 #include "scheduler/coscheduler.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "scheduler/tuning.h"
 
@@ -13,11 +14,18 @@ constexpr int kStepCount = 100;
 constexpr int kMinSuspendedStepCount = 3;
 constexpr int kMaxSuspendedStepCount = 94;
 constexpr double kMaxReservedFraction = 0.9;
+// Blocking jobs use the disks less efficiently than streams. So reservations may claim up to this multiple of
+// the time that their bytes would take otherwise, but at most this part of the remaining time in addition.
+constexpr double kMaxReservedTimeFactor = 2;
+constexpr double kMaxReservationOverhead = 0.5;
 // Only this many blocking jobs, the heaviest, are protected. That keeps a plan linear in the number of jobs.
 constexpr size_t kMaxClaimCount = 32;
 
 // A job is backlogged if its average disk has one of its requests for this part of the time.
 constexpr double kMinOccupancy = 0.3;
+// It counts as at most this multiple of the lowest value in a quarter of the period. A job that pauses
+// outside its protection would otherwise show a speedup.
+constexpr double kMaxOccupancyRatio = 2;
 // A job whose requests queue for longer has enough in flight for its tags to take effect.
 constexpr double kMaxBlockingWaitSeconds = 0.1;
 
@@ -96,7 +104,11 @@ void CoscheduledJob::CloseRound(Duration round_time, double backlog_seconds, Wal
   // Little's law. The average is short, but spans a commit on any disk.
   const double request_count = std::max(std::exchange(round_latency_seconds_, 0), backlog_seconds) / seconds;
   request_count_ += (1 - ComputeDecay(round_time, kPeriod)) * (request_count - request_count_);
-  usage.occupied_disk_count = static_cast<float>(std::min(1.0, request_count_));
+  double& quarter_count = quarter_request_counts_[Coscheduler::GetPhase(now - round_time / 2) *
+                                                  std::ssize(quarter_request_counts_) / kPeriod];
+  quarter_count += (1 - ComputeDecay(kPeriod, kPeriod)) * (request_count - quarter_count);
+  usage.occupied_disk_count = static_cast<float>(
+      std::min({1.0, request_count_, kMaxOccupancyRatio * std::ranges::min(quarter_request_counts_)}));
   usage.protected_cost_per_s = static_cast<float>(std::exchange(round_protected_cost_, 0) / seconds);
   if (protection_end_ <= suspension_end_) return;
   const Duration protected_time =
@@ -131,6 +143,12 @@ std::optional<double> CoscheduledJob::GetSpeedup() const {
          (unprotected_service_.cost + 1);
 }
 
+double CoscheduledJob::GetProtectedRate() const {
+  if (!GetSpeedup()) return std::numeric_limits<double>::infinity();
+  return protected_service_.cost / protected_service_.disk_seconds * disk_count_ * bytes_per_s_ /
+         (cost_per_s_ + 1);
+}
+
 bool CoscheduledJob::IsSuspended(WallTime now) const { return Coscheduler::GetPhase(now) < suspension_end_; }
 
 Duration CoscheduledJob::GetTimeToTransition(WallTime now) const {
@@ -143,6 +161,36 @@ double CoscheduledJob::LimitEntitlement(double fraction) const {
   // `fraction` is a part of the time that the protected jobs leave unused.
   return running_fraction *
          std::min(1.0, fraction / std::max(running_fraction, 1 - protected_disk_fraction_));
+}
+
+void Coscheduler::SetReservedFractions(const std::vector<Competitor>& competitors,
+                                       std::vector<Claim>& claims) {
+  const auto get_transfer_rate = [](const Competitor& competitor) {
+    return competitor.copy_count * competitor.job->bytes_per_s();
+  };
+  double total_bytes_per_s = 0;
+  double total_disk_fraction = 0;
+  for (const Competitor& competitor : competitors) {
+    total_bytes_per_s += get_transfer_rate(competitor);
+    total_disk_fraction += competitor.disk_fraction;
+  }
+  double total_fraction = 0;
+  for (Claim& claim : claims) {
+    const Competitor& competitor = *claim.competitor;
+    if (GetReservationShortfall(competitor) == 0) continue;
+    // The part of a reservation that the job cannot attain claims nothing.
+    const double bytes_per_s = competitor.copy_count * std::min(competitor.share.reservation_bytes_per_s,
+                                                                competitor.job->GetProtectedRate());
+    // The disk time in which the other jobs transfer as much.
+    claim.reserved_fraction = bytes_per_s * (total_disk_fraction - competitor.disk_fraction) /
+                              (total_bytes_per_s - get_transfer_rate(competitor) + 1);
+    total_fraction += claim.reserved_fraction;
+  }
+  if (total_fraction == 0) return;
+  const double max_fraction =
+      std::min(std::lerp(total_fraction, 1.0, kMaxReservationOverhead), kMaxReservedFraction);
+  const double factor = std::min(kMaxReservedTimeFactor, max_fraction / total_fraction);
+  for (Claim& claim : claims) claim.reserved_fraction *= factor * GetReservationShortfall(*claim.competitor);
 }
 
 std::vector<Coscheduler::Claim> Coscheduler::ComputeClaims(const std::vector<Competitor>& competitors,
@@ -163,8 +211,9 @@ std::vector<Coscheduler::Claim> Coscheduler::ComputeClaims(const std::vector<Com
     // because a striped job that is suspended on a few disks stalls on all.
     const double fraction = get_time_weight(competitor) *
                             std::min(1 / total_time_weight, competitor.job->disk_count_ / total_wide_weight);
-    claims.push_back({&competitor, fraction, GetReservationShortfall(competitor) * kMaxReservedFraction});
+    claims.push_back({&competitor, fraction});
   }
+  SetReservedFractions(competitors, claims);
   std::ranges::stable_sort(claims, std::greater<>(), &Claim::share_fraction);
 
   // What a heavier job gains, the lighter ones lose, so they claim their parts along with it.

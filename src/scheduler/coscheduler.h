@@ -3,6 +3,7 @@
 // the alternatives.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "scheduler/job_usage.h"
@@ -43,6 +44,8 @@ class CoscheduledJob {
 
   // Returns the job's rate while it is protected over its rate otherwise, or std::nullopt during a trial.
   std::optional<double> GetSpeedup() const;
+  // Returns the job's bytes per second while it is protected, or infinity during a trial.
+  double GetProtectedRate() const;
 
   // The plan. The job is suspended from the start of each period until `suspension_end_`, and then runs while
   // competitors are suspended for its sake until `protection_end_`.
@@ -53,6 +56,8 @@ class CoscheduledJob {
   double round_latency_seconds_ = 0;
   double round_protected_cost_ = 0;
   double request_count_ = 0;  // The mean number of incomplete requests on this disk.
+  // The same for each quarter of the period. A new job has not paused in any.
+  std::array<double, 4> quarter_request_counts_{1, 1, 1, 1};
 
   // The rest follows from the counters, so the job's disks agree.
   double cost_per_s_ = 0;  // Averages that start at 0, so a new job's first requests do not put it ahead.
@@ -95,6 +100,7 @@ class Coscheduler {
     double reserved_fraction = 0;
   };
 
+  static void SetReservedFractions(const std::vector<Competitor>& competitors, std::vector<Claim>& claims);
   static std::vector<Claim> ComputeClaims(const std::vector<Competitor>& competitors, double mean_level,
                                           TimePoint now);
 };

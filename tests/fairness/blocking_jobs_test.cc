@@ -1,4 +1,5 @@
 // Jobs whose ranks each wait for one request at a time, beside jobs with deep queues.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "fairness/scenario_builders.h"
@@ -9,7 +10,6 @@ namespace {
 
 constexpr Duration kWarmupTime = 2s;
 constexpr Duration kEndTime = kWarmupTime + 10s;
-constexpr DiskModel kNearlineDisk{210 * kMiB, 8ms, 8330us, 8330us};
 
 FairnessJob MakeBlockingWriter(std::string name, double weight, uint32_t process_count) {
   FairnessJob job = MakeWriter(std::move(name), weight, process_count);
@@ -148,6 +148,76 @@ TEST(BlockingJobTest, StreamRecoversWhenTheBlockingJobEnds) {
   simulation.StopJob(0);
   simulation.RunFor(4s);
   EXPECT_GE(simulation.GetRate(1, 5s, 8s) / kMiB, 0.9 * kFourDiskMibPerSecond);
+}
+
+// Returns the rates of a stream of weight 8 and of `job`, which has `reservation_mib_per_s`.
+Measurement MeasureReservation(FairnessJob job, double reservation_mib_per_s) {
+  job.settings.reservation_bytes_per_s = reservation_mib_per_s * kMiB;
+  return MeasureRates(MakeReferenceScenario(4, {MakeStream(8, 8), std::move(job)}));
+}
+
+TEST(BlockingJobTest, UnattainableReservationLeavesTheStreamItsRate) {
+  FairnessJob analysis = MakeSmallReader("analysis");
+  analysis.process_count = 2;
+  FairnessScenario scenario = MakeScenario(4, {MakeWriter("stream", 8, 16), analysis});
+  scenario.jobs[0].request_size = kMiB;
+  const double unreserved_mib_per_s = MeasureRates(scenario).mib_per_s[0];
+  scenario.jobs[1].settings.reservation_bytes_per_s = 20 * kMiB;
+  const Measurement result = MeasureRates(scenario);
+  EXPECT_GE(result.mib_per_s[0], 0.8 * unreserved_mib_per_s);
+  EXPECT_LT(result.max_latency_seconds, 2);
+}
+
+// The ranks write about 150 MiB/s alone.
+TEST(BlockingJobTest, StreamKeepsItsShareOfWhatAnUnattainableReservationLeaves) {
+  const Measurement result = MeasureReservation(MakeBlockingWriter("ocean", 1, 16), 200);
+  EXPECT_GE(result.mib_per_s[0], 0.8 * (kFourDiskMibPerSecond - 200));
+  EXPECT_LT(result.max_latency_seconds, 2);
+}
+
+// The scenario of workloads/blocking-writers.toml.
+TEST(BlockingJobTest, SuspendedStreamOnNearlineDisksWaitsUnderTwoSeconds) {
+  const Measurement result = MeasureRates({.disks = std::vector(8, kNearlineDisk),
+                                           .jobs = {MakeBlockingWriter("ocean", 8, 32), MakeStream(1, 16)}});
+  EXPECT_GE(result.shares[1], 0.8);
+  EXPECT_LT(result.max_latency_seconds, 2);
+}
+
+TEST(BlockingJobTest, JobThatSendsOnlyEarlyInEachPeriodLeavesTheDisksToTheStream) {
+  Simulation simulation(MakeReferenceScenario(4, {MakeBlockingWriter("ocean", 8, 16), MakeStream(1, 8)}));
+  simulation.StopJob(0);
+  // The simulation starts in the middle of a period of the wall clock.
+  simulation.RunFor(200ms);
+  while (simulation.GetElapsedTime() < kEndTime) {
+    simulation.StartJob(0);
+    simulation.RunFor(100ms);
+    simulation.StopJob(0);
+    simulation.RunFor(300ms);
+  }
+  const double total_rate =
+      simulation.GetRate(0, kWarmupTime, kEndTime) + simulation.GetRate(1, kWarmupTime, kEndTime);
+  EXPECT_GE(total_rate / kMiB, 0.8 * kFourDiskMibPerSecond);
+}
+
+// Each of the following tests shows a known bug, and fails once that is fixed.
+void ExpectMissedShare(double share) { EXPECT_NONFATAL_FAILURE(EXPECT_GE(share, 0.8), "share"); }
+
+TEST(BlockingJobTest, Share165WritersThatAreSlowAloneMissTheirShare) {
+  ExpectMissedShare(
+      MeasureRates(MakeReferenceScenario(4, {MakeBlockingWriter("ocean", 8, 2), MakeStream(1, 8)}))
+          .shares[0]);
+}
+
+// The stream has 256 MiB in flight.
+TEST(BlockingJobTest, Share166WritersMissTheirShareBesideADeepQueue) {
+  ExpectMissedShare(
+      MeasureRates(MakeReferenceScenario(4, {MakeBlockingWriter("ocean", 8, 16), MakeStream(1, 64)}))
+          .shares[0]);
+}
+
+TEST(BlockingJobTest, Share167StreamMissesTheBandwidthThatAReservationLeaves) {
+  const Measurement result = MeasureReservation(MakeBlockingWriter("ocean", 1, 16), 100);
+  ExpectMissedShare(result.mib_per_s[0] / (kFourDiskMibPerSecond - 100));
 }
 
 }  // namespace
