@@ -75,15 +75,14 @@ void ModelKernel::ReadPage(uint64_t index, PageAccess access, uint32_t attempt_c
     AccessPage(index, access, data ? 0 : attempt_count + 1);
   };
   RunLater([=, this] {
-    file_->ReadPages(*file_->handles().front(), kThreadId, offset, GetPageSize(), MakeOptions(), finish);
+    file_->ReadPages(*file_->handles().back(), kThreadId, offset, GetPageSize(), MakeOptions(), finish);
   });
 }
 
 void ModelKernel::Write(uint64_t offset, std::string data, Task done) {
   const auto bytes = std::make_shared<std::string>(std::move(data));
   Task reply = [this, end = offset + bytes->size(), done = std::move(done)]() mutable {
-    ++attribute_version_;
-    size_ = std::max(size_, end);
+    ApplyWriteReply(end);
     done();
   };
   file_->BeginWrite(
@@ -96,6 +95,25 @@ void ModelKernel::Write(uint64_t offset, std::string data, Task done) {
               file_->EndWrite(write, ByteRange{write.offset, write.end}, std::move(reply));
             });
       });
+}
+
+void ModelKernel::Append(std::string data, std::function<void(uint64_t)> done) {
+  const auto bytes = std::make_shared<std::string>(std::move(data));
+  file_->BeginWrite(
+      kThreadId, size_, bytes->size(), /*is_append=*/true, [=, this](const KernelFile::Write& write) {
+        file_->handles().front()->file->Append(*bytes, MakeOptions(), [=, this](Result<uint64_t> offset) {
+          const ByteRange written{offset.value(), offset.value() + bytes->size()};
+          file_->EndWrite(write, written, [=, this] {
+            ApplyWriteReply(write.end);
+            done(written.end);
+          });
+        });
+      });
+}
+
+void ModelKernel::ApplyWriteReply(uint64_t end) {
+  ++attribute_version_;
+  size_ = std::max(size_, end);
 }
 
 void ModelKernel::WriteBack(uint64_t index) {
@@ -218,22 +236,29 @@ void SimulatedMount::StartComponents() {
   kernel_.emplace(executor(), /*waits_for_write_backs=*/executor().GenerateRandom() % 2 == 0);
   file_context_.emplace(KernelFileContext{executor(), *core_, *kernel_, *read_cache_});
   core_->GetLeaseClient().StartCaching(*this);
-  core_->GetLeaseClient().WaitForRegistration([this] {
-    core_->Open({.path = {.path = path_}, .is_writable = is_writable_}, /*write_behind_bytes=*/0, {},
-                [this](Result<std::shared_ptr<FileHandle>> file) { AddHandle(file.value()); });
-  });
+  core_->GetLeaseClient().WaitForRegistration([this] { OpenHandle(is_writable_, is_append_only_, [] {}); });
 }
 
-void SimulatedMount::AddHandle(std::shared_ptr<FileHandle> file) {
-  const FileAttributes& attributes = file->GetAttributes();
-  const auto handle = std::make_shared<MountHandle>();
-  handle->id = FileId{attributes.inode};
-  handle->file = file;
-  handle->is_readable = true;
-  handle->is_writable = is_writable_;
-  file_ = std::make_shared<KernelFile>(*file_context_, attributes, attributes.size);
-  kernel_->Attach(file_, attributes.size);
-  file_->AddHandle(handle, file->GetContentsGrantNumber(), [] {});
+void SimulatedMount::OpenReader(Task done) {
+  OpenHandle(/*is_writable=*/false, /*is_appending=*/false, std::move(done));
+}
+
+void SimulatedMount::OpenHandle(bool is_writable, bool is_appending, Task done) {
+  core_->Open({.path = {.path = path_}, .is_writable = is_writable}, /*write_behind_bytes=*/0, {},
+              [=, this, done = std::move(done)](Result<std::shared_ptr<FileHandle>> file) mutable {
+                const FileAttributes& attributes = file.value()->GetAttributes();
+                const auto handle = std::make_shared<MountHandle>();
+                handle->id = FileId{attributes.inode};
+                handle->file = *file;
+                handle->is_readable = !is_appending;
+                handle->is_writable = is_writable;
+                handle->is_appending = is_appending;
+                if (!file_) {
+                  file_ = std::make_shared<KernelFile>(*file_context_, attributes, attributes.size);
+                  kernel_->Attach(file_, attributes.size);
+                }
+                file_->AddHandle(handle, handle->file->GetContentsGrantNumber(), std::move(done));
+              });
 }
 
 void SimulatedMount::DestroyComponents() {

@@ -26,6 +26,8 @@ class ModelKernel final : public KernelControl {
   void AccessPage(uint64_t index, PageAccess access);
   // Acts as write().
   void Write(uint64_t offset, std::string data, Task done);
+  // Acts as write() with O_APPEND. `done` receives the offset at which the data ends.
+  void Append(std::string data, std::function<void(uint64_t)> done);
   void WriteBackDirtyPages();
   bool HasUnwrittenStores() const;
   // The agent hides all pages and makes the size unbounded once the leases have ended.
@@ -55,6 +57,7 @@ class ModelKernel final : public KernelControl {
   void WaitForUnlock(uint64_t index, Task task);
   void ReadPage(uint64_t index, PageAccess access, uint32_t attempt_count);
   void AccessPage(uint64_t index, PageAccess access, uint32_t attempt_count);
+  void ApplyWriteReply(uint64_t end);
   void WriteBack(uint64_t index);
   // Locks and removes the pages from `index` to `end_index` in turn.
   void RemovePages(uint64_t index, uint64_t end_index, bool writes_back, Task done);
@@ -78,6 +81,11 @@ class SimulatedMount final : public SimulatedHost, private LeaseCache {
       : SimulatedHost(context, std::move(name)), path_(std::move(path)), is_writable_(is_writable) {}
   ~SimulatedMount() override { Kill(); }
 
+  // Call before Start. The first descriptor then has O_WRONLY and O_APPEND.
+  void SetAppendOnly() { is_append_only_ = true; }
+  // Opens a further descriptor with O_RDONLY, and runs `done` when open() returns.
+  void OpenReader(Task done);
+
   bool IsOpen() const { return file_ != nullptr; }
   bool is_writable() const { return is_writable_; }
   ModelKernel& kernel() { return *kernel_; }
@@ -87,7 +95,7 @@ class SimulatedMount final : public SimulatedHost, private LeaseCache {
  private:
   void StartComponents() override;
   void DestroyComponents() override;
-  void AddHandle(std::shared_ptr<FileHandle> file);
+  void OpenHandle(bool is_writable, bool is_appending, Task done);
 
   void HandleNotice(const LeaseNotice& notice, NoticeCallback done) override;
   void HandleRenewal(TimePoint expiry_time) override { kernel_->SetExpiryTime(expiry_time); }
@@ -95,6 +103,7 @@ class SimulatedMount final : public SimulatedHost, private LeaseCache {
 
   const std::string path_;
   const bool is_writable_;
+  bool is_append_only_ = false;
   std::optional<ClientCore> core_;
   std::optional<MountReadCache> read_cache_;
   std::optional<ModelKernel> kernel_;
