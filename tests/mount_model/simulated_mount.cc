@@ -111,6 +111,15 @@ void ModelKernel::Append(std::string data, std::function<void(uint64_t)> done) {
       });
 }
 
+Task ModelKernel::BeginStat(const FileAttributes& attributes) {
+  const uint64_t version = attribute_version_;
+  return [this, version, size = file_->AdjustAttributes(kThreadId, attributes).size] {
+    if (version != attribute_version_) return;
+    ++attribute_version_;
+    size_ = size;
+  };
+}
+
 void ModelKernel::ApplyWriteReply(uint64_t end) {
   ++attribute_version_;
   size_ = std::max(size_, end);
@@ -236,14 +245,14 @@ void SimulatedMount::StartComponents() {
   kernel_.emplace(executor(), /*waits_for_write_backs=*/executor().GenerateRandom() % 2 == 0);
   file_context_.emplace(KernelFileContext{executor(), *core_, *kernel_, *read_cache_});
   core_->GetLeaseClient().StartCaching(*this);
-  core_->GetLeaseClient().WaitForRegistration([this] { OpenHandle(is_writable_, is_append_only_, [] {}); });
+  core_->GetLeaseClient().WaitForRegistration([this] { OpenHandle(is_writable_, is_append_only_, /*is_create=*/false, [] {}); });
 }
 
-void SimulatedMount::OpenReader(Task done) {
-  OpenHandle(/*is_writable=*/false, /*is_appending=*/false, std::move(done));
+void SimulatedMount::OpenReader(bool is_create, Task done) {
+  OpenHandle(/*is_writable=*/false, /*is_appending=*/false, is_create, std::move(done));
 }
 
-void SimulatedMount::OpenHandle(bool is_writable, bool is_appending, Task done) {
+void SimulatedMount::OpenHandle(bool is_writable, bool is_appending, bool is_create, Task done) {
   core_->Open({.path = {.path = path_}, .is_writable = is_writable}, /*write_behind_bytes=*/0, {},
               [=, this, done = std::move(done)](Result<std::shared_ptr<FileHandle>> file) mutable {
                 const FileAttributes& attributes = file.value()->GetAttributes();
@@ -257,7 +266,11 @@ void SimulatedMount::OpenHandle(bool is_writable, bool is_appending, Task done) 
                   file_ = std::make_shared<KernelFile>(*file_context_, attributes, attributes.size);
                   kernel_->Attach(file_, attributes.size);
                 }
-                file_->AddHandle(handle, handle->file->GetContentsGrantNumber(), std::move(done));
+                const uint64_t grant_number = handle->file->GetContentsGrantNumber();
+                if (!is_create) return file_->AddHandle(handle, grant_number, std::move(done));
+                file_->AddHandle(handle, grant_number, /*done=*/nullptr);
+                kernel_->BeginStat(attributes)();
+                done();
               });
 }
 

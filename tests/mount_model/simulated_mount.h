@@ -28,6 +28,8 @@ class ModelKernel final : public KernelControl {
   void Write(uint64_t offset, std::string data, Task done);
   // Acts as write() with O_APPEND. `done` receives the offset at which the data ends.
   void Append(std::string data, std::function<void(uint64_t)> done);
+  // Acts as a getattr that is answered now. The result applies the size, unless the kernel discards the reply.
+  Task BeginStat(const FileAttributes& attributes);
   void WriteBackDirtyPages();
   bool HasUnwrittenStores() const;
   // The agent hides all pages and makes the size unbounded once the leases have ended.
@@ -83,19 +85,21 @@ class SimulatedMount final : public SimulatedHost, private LeaseCache {
 
   // Call before Start. The first descriptor then has O_WRONLY and O_APPEND.
   void SetAppendOnly() { is_append_only_ = true; }
-  // Opens a further descriptor with O_RDONLY, and runs `done` when open() returns.
-  void OpenReader(Task done);
+  // Opens a further descriptor with O_RDONLY, and runs `done` when open() returns. With `is_create`, the kernel
+  // sends a create request, whose reply cannot wait.
+  void OpenReader(bool is_create, Task done);
 
   bool IsOpen() const { return file_ != nullptr; }
   bool is_writable() const { return is_writable_; }
   ModelKernel& kernel() { return *kernel_; }
+  KernelFile& file() { return *file_; }
   FileHandle& handle() { return *file_->handles().front()->file; }
   using SimulatedHost::executor;
 
  private:
   void StartComponents() override;
   void DestroyComponents() override;
-  void OpenHandle(bool is_writable, bool is_appending, Task done);
+  void OpenHandle(bool is_writable, bool is_appending, bool is_create, Task done);
 
   void HandleNotice(const LeaseNotice& notice, NoticeCallback done) override;
   void HandleRenewal(TimePoint expiry_time) override { kernel_->SetExpiryTime(expiry_time); }
