@@ -14,7 +14,8 @@ constexpr uint32_t kReadCount = 10;
 
 class FollowerRun {
  public:
-  explicit FollowerRun(uint64_t seed) : cluster_(seed, {.client_host_count = 1, .checks_durability = false}) {}
+  explicit FollowerRun(uint64_t seed)
+      : cluster_(seed, {.client_host_count = 1, .checks_durability = false}) {}
 
   void FollowAppends(bool is_create) {
     ASSERT_NO_FATAL_FAILURE(StartMounts());
@@ -118,7 +119,9 @@ TEST(FollowerTest, KernelSizeCoversAcknowledgedAppendsAfterCreateOfExistingFile)
   RunSeeds([](FollowerRun& run) { run.FollowAppends(/*is_create=*/true); });
 }
 
-TEST(FollowerTest, StatReplyFromBeforeOpenDoesNotLowerKernelSize) { RunSeeds(&FollowerRun::ApplyOldStatAfterOpen); }
+TEST(FollowerTest, StatReplyFromBeforeOpenDoesNotLowerKernelSize) {
+  RunSeeds(&FollowerRun::ApplyOldStatAfterOpen);
+}
 
 }  // namespace
 }  // namespace fairfs

@@ -245,7 +245,8 @@ void SimulatedMount::StartComponents() {
   kernel_.emplace(executor(), /*waits_for_write_backs=*/executor().GenerateRandom() % 2 == 0);
   file_context_.emplace(KernelFileContext{executor(), *core_, *kernel_, *read_cache_});
   core_->GetLeaseClient().StartCaching(*this);
-  core_->GetLeaseClient().WaitForRegistration([this] { OpenHandle(is_writable_, is_append_only_, /*is_create=*/false, [] {}); });
+  core_->GetLeaseClient().WaitForRegistration(
+      [this] { OpenHandle(is_writable_, is_append_only_, /*is_create=*/false, [] {}); });
 }
 
 void SimulatedMount::OpenReader(bool is_create, Task done) {

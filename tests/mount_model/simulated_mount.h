@@ -28,7 +28,8 @@ class ModelKernel final : public KernelControl {
   void Write(uint64_t offset, std::string data, Task done);
   // Acts as write() with O_APPEND. `done` receives the offset at which the data ends.
   void Append(std::string data, std::function<void(uint64_t)> done);
-  // Acts as a getattr that is answered now. The result applies the size, unless the kernel discards the reply.
+  // Acts as a getattr that is answered now. The result applies the size, unless the kernel discards the
+  // reply.
   Task BeginStat(const FileAttributes& attributes);
   void WriteBackDirtyPages();
   bool HasUnwrittenStores() const;
@@ -85,8 +86,8 @@ class SimulatedMount final : public SimulatedHost, private LeaseCache {
 
   // Call before Start. The first descriptor then has O_WRONLY and O_APPEND.
   void SetAppendOnly() { is_append_only_ = true; }
-  // Opens a further descriptor with O_RDONLY, and runs `done` when open() returns. With `is_create`, the kernel
-  // sends a create request, whose reply cannot wait.
+  // Opens a further descriptor with O_RDONLY, and runs `done` when open() returns. With `is_create`, the
+  // kernel sends a create request, whose reply cannot wait.
   void OpenReader(bool is_create, Task done);
 
   bool IsOpen() const { return file_ != nullptr; }
