@@ -1,13 +1,12 @@
 #include "client/append_lock.h"
 
 #include "client/locking.h"
+#include "protocol/timings.h"
 
 namespace fairfs {
 namespace {
 
 constexpr Duration kRenewalInterval = kAppendLockTimeout / 4;
-// From the sending of the request. Allows for clock rates that differ by 20%.
-constexpr Duration kLeaseDuration = kAppendLockTimeout * 5 / 6;
 
 }  // namespace
 
@@ -37,7 +36,7 @@ void AppendLock::RequestLock(const Deadline& deadline, std::optional<uint64_t> w
   auto finish = [this, self = shared_from_this(), deadline, send_time = context_.executor.GetTime(),
                  done = std::move(done)](Result<void> locked) mutable {
     if (locked) {
-      lease_end_time_ = send_time + kLeaseDuration;
+      lease_end_time_ = send_time + kAppendLeaseDuration;
       RecordProgress();
       ScheduleRenewal();
     } else if (locked.error().code == ErrorCode::kOutcomeUnknown) {

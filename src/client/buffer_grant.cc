@@ -1,10 +1,10 @@
 #include "client/buffer_grant.h"
 
+#include "protocol/timings.h"
+
 namespace fairfs {
 namespace {
 
-// A confirmation renews the session. This allows for clock rates that differ by 20%.
-constexpr Duration kConfirmationLifetime = kSessionTimeout * 4 / 5;
 // The rest of the lifetime is for emptying the buffer, so that writes continue without a leader.
 constexpr Duration kMaxAdmissionAge = kConfirmationLifetime / 2;
 constexpr Duration kRenewalAge = kMaxAdmissionAge / 2;

@@ -11,9 +11,10 @@ namespace fairfs {
 
 class HandleState;
 
-// How long after sending a request that is answered a client may rely on its session, if clock rates differ
-// by 20%.
-constexpr Duration ComputeSessionLease(Duration interval) { return ComputeSessionTimeout(interval) * 5 / 6; }
+// How long after sending a request that is answered a client may rely on its session.
+constexpr Duration ComputeSessionLease(Duration interval) {
+  return SubtractClockDrift(ComputeSessionTimeout(interval));
+}
 
 class Session {
  public:

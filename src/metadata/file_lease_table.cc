@@ -5,14 +5,13 @@
 #include "metadata/operations.h"
 #include "metadata/paths.h"
 #include "protocol/cluster_messages.h"
+#include "protocol/timings.h"
 
 namespace fairfs {
 namespace {
 
 constexpr size_t kMaxLeaseCount = 32'000'000;
 constexpr Duration kWatchInterval = 500ms;
-// Longer than a dead client's kernel keeps retransmitting, and than a disk may hang before it goes offline.
-constexpr Duration kAbandonedWriteLifetime = 2min;
 constexpr Duration kMinClockStep = 5s;
 constexpr Duration kContentionPeriod = 500ms;
 // By then no writer relies on a lease of the old leader, or on a storage server's word that there is no

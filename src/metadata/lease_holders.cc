@@ -35,7 +35,7 @@ TimePoint GetRenewalTime(const LeaseHolder& holder) {
 // The time for which the leader has held the poll counts too, as it would pass on the slowest clock.
 Duration GetLeaseDuration(const LeaseHolder& holder) {
   const Duration extension = GetRenewalTime(holder) - holder.poll_time;
-  return kFileLeaseDuration + std::min(extension, extension * 5 / 6);
+  return kFileLeaseDuration + std::min(extension, SubtractClockDrift(extension));
 }
 
 // Covers this poll and the next one.
@@ -48,7 +48,7 @@ void RecordPoll(LeaseHolder& holder, TimePoint time, Duration wait_time, Duratio
   holder.wait_time =
       std::clamp<Duration>(wait_time, 0s, holder.is_caching ? kCachingPollTime : holder.next_wait_time);
   holder.next_wait_time = holder.is_caching ? kCachingPollTime : next_wait_time;
-  holder.stamp_end_time = std::max(holder.stamp_end_time, time + GetStampDuration(holder) * 6 / 5);
+  holder.stamp_end_time = std::max(holder.stamp_end_time, time + AddClockDrift(GetStampDuration(holder)));
 }
 
 TimePoint GetAnswerTime(const LeaseHolder& holder) {

@@ -7,13 +7,13 @@
 #include "metadata/issued_numbers.h"
 #include "metadata/schema.h"
 #include "metadata/snapshot_transfer.h"
+#include "protocol/timings.h"
 
 namespace fairfs {
 namespace {
 
 constexpr Duration kPollInterval = 40ms;
-constexpr Duration kElectionTimeout = kLeaderLeaseDuration * 5 / 4;  // Allows for different clock rates.
-constexpr Duration kStepDownDelay = 2s;                              // After the expiry of the lease.
+constexpr Duration kStepDownDelay = 2s;  // After the expiry of the lease.
 constexpr Duration kFlushInterval = 5s;
 constexpr uint64_t kIdleFlushEntryCount = 256;
 constexpr size_t kMaxUnappliedBytes = 64 * kMiB;

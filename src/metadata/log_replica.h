@@ -11,11 +11,9 @@
 #include "common/executor.h"
 #include "metadata/consensus_log.h"
 #include "metadata/peer_messages.h"
+#include "protocol/timings.h"
 
 namespace fairfs {
-
-inline constexpr Duration kLeaderLeaseRenewalInterval = 150ms;
-inline constexpr Duration kLeaderLeaseDuration = 1s;
 
 // The first byte of a log entry; the rest is a part of a change set.
 enum class LogEntryKind : char {

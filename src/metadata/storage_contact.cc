@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/lease_messages.h"
+#include "protocol/timings.h"
 #include "replication/attachment.h"
 
 namespace fairfs {
@@ -17,8 +18,6 @@ namespace {
 constexpr Duration kMaxSilence = 1200ms;
 constexpr Duration kCheckInterval = 100ms;
 static_assert(kMaxSilence + kCheckInterval <= kMaxIsolationDelay);
-// A session then expires after kMaxDrainableSilence at the earliest, if clock rates differ by 20%.
-constexpr Duration kRemovedServerTimeout = kMaxDrainableSilence * 6 / 5 - kSessionTimeout;
 
 }  // namespace
 

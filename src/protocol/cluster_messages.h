@@ -9,12 +9,11 @@
 #include "protocol/consensus_messages.h"
 #include "protocol/object.h"
 #include "protocol/scheduling_messages.h"
+#include "protocol/timings.h"
 #include "protocol/writer_stamp.h"
 #include "rpc/typed_rpc.h"
 
 namespace fairfs {
-
-inline constexpr Duration kHeartbeatInterval = 200ms;
 
 struct GroupEpoch {
   GroupId group;
@@ -141,9 +140,6 @@ struct FindDeletedFilesRequest {
   // Objects with data in groups that a restore has sealed. The leader empties those that no layout names.
   std::vector<ObjectId> restored_objects;
 };
-
-// For this long, a client relies on the silence of servers that a leader could drain without them.
-inline constexpr Duration kMaxDrainableSilence = 60s;
 
 struct LeaderSilence {
   static constexpr size_t kRequiredFieldCount = 1;

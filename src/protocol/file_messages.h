@@ -11,16 +11,14 @@
 #include "protocol/layout.h"
 #include "protocol/lease_messages.h"
 #include "protocol/metadata_context.h"
+#include "protocol/timings.h"
 
 namespace fairfs {
 
 inline constexpr uint32_t kMaxSegmentsPerRequest = 64;
 // Long, because open files stay usable while all metadata servers are down.
 inline constexpr Duration kCapabilityLifetime = 24h;
-inline constexpr Duration kKeepAliveInterval = 4s;
 inline constexpr Duration kMaxKeepAliveInterval = 55s;
-// A session expires after this long without any request. Time without a leader does not count.
-inline constexpr Duration kSessionTimeout = 20s;
 
 // Exceeds the lifetime of a lease holder that has been given the renewal `interval` twice.
 constexpr Duration ComputeSessionTimeout(Duration interval) {
@@ -255,10 +253,6 @@ struct SetLockRequest {
   // of another client's unfinished append.
   std::optional<uint64_t> write_offset;
 };
-
-// A kAppend lock is a lease. If the leader has had no request for it from its holder for this long, it gives
-// the lock to the next client that asks. The holder still unlocks, which says that its append has ended.
-inline constexpr Duration kAppendLockTimeout = 2s;
 
 struct AppendReservation {
   bool is_held = false;     // The client has had the file's kAppend lock since its grant.

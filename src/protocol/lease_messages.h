@@ -6,17 +6,11 @@
 
 #include "protocol/capability.h"
 #include "protocol/namespace_messages.h"
+#include "protocol/timings.h"
 
 namespace fairfs {
 
-// From the time at which the leader answers a poll.
-inline constexpr Duration kFileLeaseDuration = 2200ms;
-// The longest wait of the leader for a holder. Allows for clock rates that differ by 20%.
-inline constexpr Duration kLeaseExpiryTime = kFileLeaseDuration * 6 / 5;
-inline constexpr Duration kCachingPollTime = 900ms;    // The `wait_time` of a holder with caches.
 inline constexpr Duration kPollReplyTimeout = 1500ms;  // In addition to `wait_time`.
-// A leader counts as isolated at most this long after most storage servers have last heard it.
-inline constexpr Duration kMaxIsolationDelay = 1300ms;
 inline constexpr size_t kMaxLeaseCountPerHolder = 1 << 18;
 inline constexpr size_t kMaxPollItemCount = 2048;  // Of each list in a poll or its reply.
 inline constexpr size_t kMaxAnnouncedHandleCount = 16384;

@@ -3,6 +3,7 @@
 
 #include "common/ids.h"
 #include "common/units.h"
+#include "protocol/timings.h"
 
 namespace fairfs {
 
@@ -46,8 +47,5 @@ struct RequestId {
   // The client has stopped retrying every write with a lower sequence, so servers forget and refuse them.
   uint64_t completed_below = 0;
 };
-
-// A client must not retry a write for longer than kMaxRetryAge. Servers remember it for twice as long.
-inline constexpr Duration kMaxRetryAge = 30min;
 
 }  // namespace fairfs

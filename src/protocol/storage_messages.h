@@ -8,6 +8,7 @@
 #include "protocol/cluster_map.h"
 #include "protocol/layout.h"
 #include "protocol/scheduling_messages.h"
+#include "protocol/timings.h"
 #include "protocol/writer_stamp.h"
 #include "rpc/typed_rpc.h"
 
@@ -35,11 +36,6 @@ struct SettledPrefix {
 
   friend auto operator<=>(const SettledPrefix&, const SettledPrefix&) = default;
 };
-
-// A storage server admits a write only within these bounds of its `send_time`. So no write arrives after the
-// leader has stopped announcing the pieces of a lost writer.
-inline constexpr Duration kMaxWriteAge = 90s;
-inline constexpr Duration kMaxWriteClockLead = 10s;
 
 struct WriteReply {
   static constexpr size_t kRequiredFieldCount = 3;

@@ -11,12 +11,9 @@
 
 #include "common/ids.h"
 #include "common/units.h"
+#include "protocol/timings.h"
 
 namespace fairfs {
-
-// The highest age of a current stamp, and the leader's wait for that if clock rates differ by 20%.
-inline constexpr Duration kWriterStampDuration = 2s;
-inline constexpr Duration kWriterStampExpiryTime = kWriterStampDuration * 6 / 5;
 
 // States that the leader of `term` had not suspended the client `age` ago.
 struct WriterStamp {

@@ -119,7 +119,7 @@ class Activation : public std::enable_shared_from_this<Activation> {
     const TimePoint now = GetExecutor().GetTime();
     const bool may_have_inherited_grants =
         (group_->info.epoch != Epoch{1} && now < leases_.GetInheritedExpiryTime()) ||
-        (MayHaveUnknownLeaseHolder() && now < fence_time_ + kGrantDuration);
+        (MayHaveUnknownLeaseHolder() && now < fence_time_ + kReplicaGrantDuration);
     if (!may_have_inherited_grants && leases_.ListGrantsToFormerMembers(group_->info, now).empty())
       return on_active_();
     GetExecutor().ScheduleAfter(kGrantPollInterval,

@@ -7,7 +7,7 @@ namespace fairfs {
 void LeaseTable::RecordLease(GroupEpoch group, DiskId grantor, TimePoint send_time) {
   // std::max prevents a reordered reply from shortening the lease or restoring an earlier epoch.
   auto& lease = leases_[{group.group, grantor}];
-  lease = std::max(lease, std::pair(group.epoch, send_time + kLeaseDuration));
+  lease = std::max(lease, std::pair(group.epoch, send_time + kReplicaLeaseDuration));
 }
 
 bool LeaseTable::HasAllLeases(const GroupInfo& group, DiskId holder, TimePoint now) const {
@@ -19,7 +19,7 @@ bool LeaseTable::HasAllLeases(const GroupInfo& group, DiskId holder, TimePoint n
 }
 
 void LeaseTable::RecordGrant(GroupId group, DiskId holder, TimePoint now) {
-  grants_[{group, holder}] = now + kGrantDuration;
+  grants_[{group, holder}] = now + kReplicaGrantDuration;
 }
 
 std::vector<LeaseTable::Grant> LeaseTable::ListGrantsToFormerMembers(const GroupInfo& group,

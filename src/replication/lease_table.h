@@ -5,14 +5,9 @@
 #include <vector>
 
 #include "protocol/cluster_messages.h"
+#include "protocol/timings.h"
 
 namespace fairfs {
-
-// Writes wait for the lease of a dead member, so this bounds the stall when a process dies.
-inline constexpr Duration kLeaseDuration = 800ms;
-inline constexpr Duration kLeaseRenewalInterval = 200ms;
-// A grant is honoured for longer than its holder uses it, which tolerates clock rates 10% apart.
-inline constexpr Duration kGrantDuration = kLeaseDuration * 11 / 10;
 
 // A member serves reads only while it holds a lease from every other member. Any future primary is one of
 // those, or is backfilled by one, and waits for its grants before it commits a write. Performs no I/O.
@@ -24,7 +19,7 @@ class LeaseTable {
   };
 
   // `start_time` is when this incarnation began; its predecessor's grants are unknown.
-  explicit LeaseTable(TimePoint start_time) : inherited_expiry_time_(start_time + kGrantDuration) {}
+  explicit LeaseTable(TimePoint start_time) : inherited_expiry_time_(start_time + kReplicaGrantDuration) {}
 
   // `send_time` is when the lease was requested, so the lease expires before the grant does.
   void RecordLease(GroupEpoch group, DiskId grantor, TimePoint send_time);

@@ -12,8 +12,8 @@ TEST(LeaseTableTest, LeaseExpiresRelativeToSendTime) {
   LeaseTable leases(kStart);
   EXPECT_FALSE(leases.HasAllLeases(kGroup, DiskId{0}, kStart));
   leases.RecordLease({kGroup.id, kGroup.epoch}, DiskId{1}, kStart);
-  EXPECT_TRUE(leases.HasAllLeases(kGroup, DiskId{0}, kStart + kLeaseDuration - 1ns));
-  EXPECT_FALSE(leases.HasAllLeases(kGroup, DiskId{0}, kStart + kLeaseDuration));
+  EXPECT_TRUE(leases.HasAllLeases(kGroup, DiskId{0}, kStart + kReplicaLeaseDuration - 1ns));
+  EXPECT_FALSE(leases.HasAllLeases(kGroup, DiskId{0}, kStart + kReplicaLeaseDuration));
 }
 
 TEST(LeaseTableTest, LeaseOfEarlierEpochDoesNotCount) {
@@ -26,10 +26,10 @@ TEST(LeaseTableTest, GrantToFormerMemberOutlastsItsLease) {
   LeaseTable leases(kStart);
   leases.RecordGrant(kGroup.id, DiskId{1}, kStart);
   leases.RecordGrant(kGroup.id, DiskId{7}, kStart);
-  const auto grants = leases.ListGrantsToFormerMembers(kGroup, kStart + kLeaseDuration);
+  const auto grants = leases.ListGrantsToFormerMembers(kGroup, kStart + kReplicaLeaseDuration);
   ASSERT_EQ(grants.size(), 1);
   EXPECT_EQ(grants.front().holder, DiskId{7});
-  EXPECT_TRUE(leases.ListGrantsToFormerMembers(kGroup, kStart + kGrantDuration).empty());
+  EXPECT_TRUE(leases.ListGrantsToFormerMembers(kGroup, kStart + kReplicaGrantDuration).empty());
 }
 
 }  // namespace

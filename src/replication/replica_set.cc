@@ -16,7 +16,7 @@ constexpr Duration kFullMemberReportTime = 2s;
 ReplicaSet::ReplicaSet(DiskContext context, uint64_t incarnation, TimePoint start_time)
     : disk_(std::move(context)), incarnation_(incarnation), leases_(start_time) {
   disk_.run_clock = ReplicaRunClock(disk_.map.disks.at(disk_.disk.value).server);
-  disk_.executor.SchedulePeriodically(kLeaseRenewalInterval, [this] {
+  disk_.executor.SchedulePeriodically(kReplicaLeaseRenewalInterval, [this] {
     RenewLeases(/*is_periodic=*/true);
     for (const auto& [group, replica] : replicas_) replica->RecordCommittedVersions();
     DropObsoleteGroups();
@@ -109,7 +109,7 @@ void ReplicaSet::FillReport(DiskReport& report) const {
   for (const auto& [peer, count] : unanswered_renewal_counts_) {
     const bool is_refused = refusing_peers_.contains(peer);
     if (count > 1 || is_refused)
-      report.silent_peers.push_back({peer, (count - 1) * kLeaseRenewalInterval, is_refused});
+      report.silent_peers.push_back({peer, (count - 1) * kReplicaLeaseRenewalInterval, is_refused});
   }
 }
 
@@ -139,11 +139,11 @@ void ReplicaSet::RenewLeases(bool is_periodic) {
                                ? Buffer::CopyFrom(std::string(kLeasePaddingSize, '\0'))
                                : Buffer();
     SendRequest(disk_.transport, disk_.map.disks[peer.value].address, Lane::kControl,
-                LeaseRequest{peer, disk_.disk, std::move(entries)}, padding, kLeaseDuration,
+                LeaseRequest{peer, disk_.disk, std::move(entries)}, padding, kReplicaLeaseDuration,
                 [this, grantor = peer, send_time](Result<WithPayload<LeaseReply>> reply) {
                   refusing_peers_.erase(grantor);
                   if (reply) return HandleLeaseReply(grantor, send_time, reply->body);
-                  if (disk_.executor.GetTime() - send_time < kLeaseRenewalInterval)
+                  if (disk_.executor.GetTime() - send_time < kReplicaLeaseRenewalInterval)
                     refusing_peers_.insert(grantor);
                 });
   }
