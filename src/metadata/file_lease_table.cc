@@ -78,15 +78,9 @@ void FileLeaseTable::FailRequests(const Error& error) {
   writers_.FailRequests(error);
 }
 
-bool FileLeaseTable::IsNamespaceRequest(MessageType type) {
-  return type <= OpenRequest::kType || type == LookUpRequest::kType || type == LeasedListRequest::kType ||
-         type == PreviewScanRequest::kType || type == ApplyScanRequest::kType ||
-         type == GetPathUsageRequest::kType;
-}
-
-void FileLeaseTable::BeginRequest(MessageType type, const RequestId& id) {
+void FileLeaseTable::BeginRequest(RequestScope scope, const RequestId& id) {
   request_ = id;
-  is_namespace_request_ = IsNamespaceRequest(type);
+  is_namespace_request_ = scope == RequestScope::kNamespace;
   const auto earlier = mutation_barriers_.find(std::pair(id.client, id.sequence));
   if (earlier != mutation_barriers_.end()) request_barrier_ = earlier->second;
 }

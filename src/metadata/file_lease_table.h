@@ -28,13 +28,9 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   // Answers every waiting request with `error`.
   void FailRequests(const Error& error);
 
-  // Whether the reply must not show a change while a holder may serve the earlier state. The other requests
-  // belong to the data path, which a holder may need before it can acknowledge.
-  static bool IsNamespaceRequest(MessageType type);
-
   // These two bracket one execution of a client request. EndRequest returns the barrier that the reply must
   // wait for, or null. A retry of the mutation `id` gets the barrier of its first execution.
-  void BeginRequest(MessageType type, const RequestId& id);
+  void BeginRequest(RequestScope scope, const RequestId& id);
   std::shared_ptr<NoticeBarrier> EndRequest();
 
   Result<OpenReply> Execute(Operation& operation, const OpenRequest& request);

@@ -50,7 +50,7 @@ Result<void> RestrictCredentials(const Peer& peer, const GroupVerifier& verifier
 }
 
 // Whether `message` belongs to the use of a file that is already open.
-bool IsForOpenFile(const Message& message) {
+bool IsForOpenFile(const Message& message, RequestScope scope) {
   if (message.type == OpenRequest::kType) {
     const Result<OpenRequest> open = DecodeMessage<OpenRequest>(message.body);
     return open && open->reopen_capability;
@@ -59,13 +59,7 @@ bool IsForOpenFile(const Message& message) {
     const Result<TruncateRequest> truncation = DecodeMessage<TruncateRequest>(message.body);
     return truncation && truncation->handle != 0;
   }
-  constexpr std::array kTypes{
-      CloseRequest::kType,         GetSegmentsRequest::kType,  GetLastSegmentsRequest::kType,
-      MoveSegmentRequest::kType,   SetLockRequest::kType,      TestLockRequest::kType,
-      ReserveAppendRequest::kType, AcquireLeaseRequest::kType, DrainWritesRequest::kType,
-      RecordAccessRequest::kType,  SetBufferingRequest::kType, ListLocksRequest::kType,
-      SettleAppendsRequest::kType, AcquireAccessRequest::kType};
-  return std::ranges::find(kTypes, message.type) != kTypes.end();
+  return scope == RequestScope::kOpenFile;
 }
 
 // Converts a recorded outcome to a reply, unless its truncation is still in progress.
@@ -207,7 +201,7 @@ Result<void> Leader::Admit(ClientRequest& request) {
   const bool is_administrator =
       request.peer.is_server && (uid == request.peer.uid || !options_.are_peers_authenticated);
   if (Result<void> resolved = jobs_.ResolveJob(context.job, uid, is_administrator); !resolved) {
-    if (!IsForOpenFile(request.message)) return resolved;
+    if (!IsForOpenFile(request.message, FindRoute(request.message.type)->scope)) return resolved;
     // The job has got another owner since the open, so the user's own job is charged.
     context.job.clear();
     FAIRFS_RETURN_IF_ERROR(jobs_.ResolveJob(context.job, uid, is_administrator));
@@ -257,7 +251,7 @@ void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request) {
                       mover_,      auditor_,      options_.sign_capability, request->credentials};
   operation.clock_offset = report_clock_.GetOffset();
   operation.may_wait = executor_.GetTime() - request->arrival_time < kMaxBlockedTime;
-  leases_.BeginRequest(request->message.type, request->context.id);
+  leases_.BeginRequest(route.scope, request->context.id);
   Result<std::string> body = route.is_mutation ? ExecuteMutation(operation, route, request->message)
                                                : route.execute(*this, operation, request->message.body);
   if (transaction.IsAborted()) {
@@ -284,7 +278,7 @@ void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request) {
   DelayReply(barrier, request->done);
   // This leader does not know which changes the holders of an earlier one have missed.
   if (route.is_mutation || request->message.type == AcquireLeaseRequest::kType ||
-      FileLeaseTable::IsNamespaceRequest(request->message.type)) {
+      route.scope == RequestScope::kNamespace) {
     DelayReply(leases_.holders().previous_term_barrier(), request->done);
   }
   if (route.is_mutation) disk_witness_.DelayReply(request->done);

@@ -45,6 +45,7 @@ class Leader {
  private:
   struct Route {
     bool is_mutation = false;
+    RequestScope scope = RequestScope::kOther;
     Result<std::string> (*execute)(Leader&, Operation&, std::string_view body) = nullptr;
   };
 

@@ -8,7 +8,7 @@ template <typename... Requests>
 absl::flat_hash_map<MessageType, Leader::Route> Leader::BuildRoutes() {
   const auto build_route = []<typename Request>(std::type_identity<Request>) {
     return Route{
-        Request::kIsMutation,
+        Request::kIsMutation, Request::kScope,
         [](Leader& leader, Operation& operation, std::string_view body) -> Result<std::string> {
           const Result<Request> request = DecodeMessage<Request>(body);
           if (!request) return ForwardError(request);

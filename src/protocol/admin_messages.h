@@ -11,7 +11,7 @@ namespace fairfs {
 
 // Creates the job or changes the given settings.
 struct SetJobRequest {
-  FAIRFS_METADATA_REQUEST(600, JobSettings, true);
+  FAIRFS_METADATA_REQUEST(600, JobSettings, true, kOther);
 
   RequestContext context;
   std::string name;
@@ -23,14 +23,14 @@ struct SetJobRequest {
 };
 
 struct RemoveJobRequest {
-  FAIRFS_METADATA_REQUEST(601, EmptyReply, true);
+  FAIRFS_METADATA_REQUEST(601, EmptyReply, true, kOther);
 
   RequestContext context;
   std::string name;
 };
 
 struct SetAccountRequest {
-  FAIRFS_METADATA_REQUEST(602, EmptyReply, true);
+  FAIRFS_METADATA_REQUEST(602, EmptyReply, true, kOther);
 
   RequestContext context;
   std::string name;
@@ -53,13 +53,13 @@ struct ListJobsReply {
 };
 
 struct ListJobsRequest {
-  FAIRFS_METADATA_REQUEST(603, ListJobsReply, false);
+  FAIRFS_METADATA_REQUEST(603, ListJobsReply, false, kOther);
 
   RequestContext context;
 };
 
 struct GetUsageRequest {
-  FAIRFS_METADATA_REQUEST(604, FileSystemUsage, false);
+  FAIRFS_METADATA_REQUEST(604, FileSystemUsage, false, kOther);
 
   RequestContext context;
 };
@@ -72,7 +72,7 @@ struct PathUsage {
 // Serves statfs: returns the usage as limited by the quota of the path's project, and by the group quota of a
 // set-group-id directory.
 struct GetPathUsageRequest {
-  FAIRFS_METADATA_REQUEST(640, PathUsage, false);
+  FAIRFS_METADATA_REQUEST(640, PathUsage, false, kNamespace);
 
   RequestContext context;
   PathReference path;
@@ -113,13 +113,13 @@ struct ClusterStatus {
 };
 
 struct GetClusterStatusRequest {
-  FAIRFS_METADATA_REQUEST(605, ClusterStatus, false);
+  FAIRFS_METADATA_REQUEST(605, ClusterStatus, false, kOther);
 
   RequestContext context;
 };
 
 struct SetDiskModeRequest {
-  FAIRFS_METADATA_REQUEST(606, EmptyReply, true);
+  FAIRFS_METADATA_REQUEST(606, EmptyReply, true, kOther);
 
   RequestContext context;
   DiskId disk;
@@ -128,7 +128,7 @@ struct SetDiskModeRequest {
 
 // Starts the next epoch of a group with other members. Fails with kAlreadyExists if `epoch` has ended.
 struct ChangeGroupRequest {
-  FAIRFS_METADATA_REQUEST(620, EmptyReply, true);
+  FAIRFS_METADATA_REQUEST(620, EmptyReply, true, kOther);
 
   RequestContext context;
   GroupId group;
@@ -143,7 +143,7 @@ struct ChangeGroupRequest {
 // Gives each group that a restore has detached the disks that now hold its data as members.
 struct AttachGroupsRequest {
   static constexpr size_t kRequiredFieldCount = 1;
-  FAIRFS_METADATA_REQUEST(621, EmptyReply, true);
+  FAIRFS_METADATA_REQUEST(621, EmptyReply, true, kOther);
 
   RequestContext context;
   // If not empty, no data is given up: the request fails with kUnavailable unless these disks are up, and
@@ -155,7 +155,7 @@ struct AttachGroupsRequest {
 
 // Lets this leader register a disk that the restored backup lacks and that names no file system.
 struct AdoptDiskRequest {
-  FAIRFS_METADATA_REQUEST(629, EmptyReply, false);
+  FAIRFS_METADATA_REQUEST(629, EmptyReply, false, kOther);
 
   RequestContext context;
   uint64_t uuid = 0;
@@ -184,7 +184,7 @@ struct QuotaStatus {
 // Setting a project's quota makes its directory the top of a project. The entries that already exist join it
 // through ScanAction::kAssignProject.
 struct SetQuotaRequest {
-  FAIRFS_METADATA_REQUEST(607, QuotaStatus, true);
+  FAIRFS_METADATA_REQUEST(607, QuotaStatus, true, kOther);
 
   RequestContext context;
   QuotaId id;
@@ -194,7 +194,7 @@ struct SetQuotaRequest {
 
 // Removes the limits. A project's directory returns to the project of its parent.
 struct RemoveQuotaRequest {
-  FAIRFS_METADATA_REQUEST(641, EmptyReply, true);
+  FAIRFS_METADATA_REQUEST(641, EmptyReply, true, kOther);
 
   RequestContext context;
   QuotaId id;
@@ -208,7 +208,7 @@ struct ListQuotasReply {
 // A peer without the cluster key gets its own entry, and those of its groups and of the projects it can
 // reach.
 struct ListQuotasRequest {
-  FAIRFS_METADATA_REQUEST(608, ListQuotasReply, false);
+  FAIRFS_METADATA_REQUEST(608, ListQuotasReply, false, kOther);
 
   RequestContext context;
 };

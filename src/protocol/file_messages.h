@@ -65,7 +65,7 @@ struct OpenReply {
 // writable handle exists, the file's size is inexact.
 struct OpenRequest {
   static constexpr size_t kRequiredFieldCount = 15;
-  FAIRFS_METADATA_REQUEST(550, OpenReply, true);
+  FAIRFS_METADATA_REQUEST(550, OpenReply, true, kNamespace);
 
   RequestContext context;
   PathReference path;
@@ -104,7 +104,7 @@ struct SetBufferingReply {
 // Releases or confirms a handle's part of a buffer grant. A confirmation also succeeds for a handle that was
 // reopened after a session expiry, unless another client has opened the file for writing or truncated it.
 struct SetBufferingRequest {
-  FAIRFS_METADATA_REQUEST(597, SetBufferingReply, true);
+  FAIRFS_METADATA_REQUEST(597, SetBufferingReply, true, kOpenFile);
 
   RequestContext context;
   FileId file;
@@ -124,7 +124,7 @@ constexpr bool IsAccessTimeStale(const FileAttributes& attributes, FileTime time
 // Applies the side effect of a read, which updates a stale access time, or of a write, which clears the
 // set-id bits. Needs the handle or the permission. Idempotent, so it needs no request sequence.
 struct RecordAccessRequest {
-  FAIRFS_METADATA_REQUEST(590, EmptyReply, false);
+  FAIRFS_METADATA_REQUEST(590, EmptyReply, false, kOpenFile);
   static constexpr size_t kRequiredFieldCount = 4;
 
   RequestContext context;
@@ -140,7 +140,7 @@ struct DataRangesReply {
 
 // Returns the first few allocated ranges that end after `offset`. The bytes between them are holes.
 struct FindDataRangesRequest {
-  FAIRFS_METADATA_REQUEST(591, DataRangesReply, false);
+  FAIRFS_METADATA_REQUEST(591, DataRangesReply, false, kOther);
 
   RequestContext context;
   FileId file;
@@ -161,7 +161,7 @@ struct WriteReport {
 // Returns kStaleHandle if the session has lost the handle, unless `report` is empty.
 struct CloseRequest {
   static constexpr size_t kRequiredFieldCount = 5;
-  FAIRFS_METADATA_REQUEST(551, EmptyReply, true);
+  FAIRFS_METADATA_REQUEST(551, EmptyReply, true, kOpenFile);
 
   RequestContext context;
   FileId file;  // Zero if the client has abandoned the open and so does not know the file.
@@ -177,7 +177,7 @@ struct TruncateReply {
 
 // Sets the size. The reply is sent once the truncation is complete.
 struct TruncateRequest {
-  FAIRFS_METADATA_REQUEST(552, TruncateReply, true);
+  FAIRFS_METADATA_REQUEST(552, TruncateReply, true, kOther);
   static constexpr size_t kRequiredFieldCount = 5;
 
   RequestContext context;
@@ -200,7 +200,7 @@ struct TruncateRequest {
 // capability. The others are holes at this moment. Idempotent, so it needs no request sequence.
 // Returns kStaleHandle if the session has lost the handle; the client may then open the file again by id.
 struct GetSegmentsRequest {
-  FAIRFS_METADATA_REQUEST(553, FileView, false);
+  FAIRFS_METADATA_REQUEST(553, FileView, false, kOpenFile);
 
   RequestContext context;
   FileId file;
@@ -216,7 +216,7 @@ struct GetSegmentsRequest {
 // units off full disks, and returns its layout, with which the client tries again. Returns kNoSpace if the
 // unit cannot move. Needs a writable handle.
 struct MoveSegmentRequest {
-  FAIRFS_METADATA_REQUEST(580, FileView, false);
+  FAIRFS_METADATA_REQUEST(580, FileView, false, kOpenFile);
 
   RequestContext context;
   FileId file;
@@ -230,7 +230,7 @@ struct MoveSegmentRequest {
 // Needs no handle; the capability is meant only for DataEndRequest.
 struct GetLastSegmentsRequest {
   static constexpr size_t kRequiredFieldCount = 4;
-  FAIRFS_METADATA_REQUEST(554, FileView, false);
+  FAIRFS_METADATA_REQUEST(554, FileView, false, kOpenFile);
 
   RequestContext context;
   FileId file;
@@ -243,7 +243,7 @@ struct GetLastSegmentsRequest {
 // wants to wait sends a new request later. CloseRequest releases no lock, but the end of the session does.
 struct SetLockRequest {
   static constexpr size_t kRequiredFieldCount = 4;
-  FAIRFS_METADATA_REQUEST(555, EmptyReply, true);
+  FAIRFS_METADATA_REQUEST(555, EmptyReply, true, kOpenFile);
 
   RequestContext context;
   FileId file;
@@ -265,7 +265,7 @@ struct AppendReservation {
 // the client loses the lock first, the file grows to that end, so that no other append starts inside the
 // range.
 struct ReserveAppendRequest {
-  FAIRFS_METADATA_REQUEST(559, AppendReservation, true);
+  FAIRFS_METADATA_REQUEST(559, AppendReservation, true, kOpenFile);
 
   RequestContext context;
   FileId file;
@@ -283,7 +283,7 @@ struct SettleAppendsReply {
 // Follows a reader's round (DrainWritesRequest). Cancels the reservations of expired sessions, so that their
 // clients cannot fill the holes that the reader is about to return. Idempotent.
 struct SettleAppendsRequest {
-  FAIRFS_METADATA_REQUEST(560, SettleAppendsReply, false);
+  FAIRFS_METADATA_REQUEST(560, SettleAppendsReply, false, kOpenFile);
 
   RequestContext context;
   FileId file;
@@ -300,7 +300,7 @@ struct TestLockReply {
 
 struct TestLockRequest {
   static constexpr size_t kRequiredFieldCount = 3;
-  FAIRFS_METADATA_REQUEST(556, TestLockReply, false);
+  FAIRFS_METADATA_REQUEST(556, TestLockReply, false, kOpenFile);
 
   RequestContext context;
   FileId file;
@@ -317,7 +317,7 @@ struct ListLocksReply {
 
 // Lists the locks that one owner in the sender's session has on `file`.
 struct ListLocksRequest {
-  FAIRFS_METADATA_REQUEST(598, ListLocksReply, false);
+  FAIRFS_METADATA_REQUEST(598, ListLocksReply, false, kOpenFile);
 
   RequestContext context;
   FileId file;
@@ -339,14 +339,14 @@ struct KeepAliveReply {
 
 // Sent periodically by a client that has handles or locks.
 struct KeepAliveRequest {
-  FAIRFS_METADATA_REQUEST(557, KeepAliveReply, false);
+  FAIRFS_METADATA_REQUEST(557, KeepAliveReply, false, kOther);
 
   RequestContext context;
 };
 
 // Releases the session's handles and locks. The client id must not be used again. Idempotent.
 struct CloseSessionRequest {
-  FAIRFS_METADATA_REQUEST(558, EmptyReply, false);
+  FAIRFS_METADATA_REQUEST(558, EmptyReply, false, kOther);
 
   RequestContext context;
 };

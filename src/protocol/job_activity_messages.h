@@ -21,7 +21,7 @@ struct JobActivityReply {
 };
 
 struct JobActivityRequest {
-  FAIRFS_METADATA_REQUEST(645, JobActivityReply, false);
+  FAIRFS_METADATA_REQUEST(645, JobActivityReply, false, kOther);
 
   RequestContext context;
   Duration max_idle_time{};  // Omits the jobs whose last request is older.

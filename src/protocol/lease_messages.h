@@ -125,7 +125,7 @@ struct PollLeasesReply {
 
 // Idempotent. A poll makes the leader answer the holder's previous one.
 struct PollLeasesRequest {
-  FAIRFS_METADATA_REQUEST(570, PollLeasesReply, false);
+  FAIRFS_METADATA_REQUEST(570, PollLeasesReply, false, kOther);
 
   RequestContext context;
   LeaseEpoch epoch = 0;      // Zero registers the holder, and states that it caches nothing.
@@ -140,7 +140,7 @@ struct PollLeasesRequest {
 // kContents is granted once the other clients have given up kWrite. For kWrite, the reply is sent once the
 // other holders of kContents have handled a notice, and it grants the lease only if there were none.
 struct AcquireLeaseRequest {
-  FAIRFS_METADATA_REQUEST(571, LeaseGrant, false);
+  FAIRFS_METADATA_REQUEST(571, LeaseGrant, false, kOpenFile);
 
   RequestContext context;
   FileId file;
@@ -154,7 +154,7 @@ struct AcquireLeaseRequest {
 
 // The leader replies at once, and sends kGrantAccess when it has recalled the conflicting rights.
 struct AcquireAccessRequest {
-  FAIRFS_METADATA_REQUEST(579, EmptyReply, false);
+  FAIRFS_METADATA_REQUEST(579, EmptyReply, false, kOpenFile);
 
   RequestContext context;
   FileId file;
@@ -173,7 +173,7 @@ struct DrainWritesReply {
 // the request.
 struct DrainWritesRequest {
   static constexpr size_t kRequiredFieldCount = 3;
-  FAIRFS_METADATA_REQUEST(572, DrainWritesReply, false);
+  FAIRFS_METADATA_REQUEST(572, DrainWritesReply, false, kOpenFile);
 
   RequestContext context;
   FileId file;
@@ -183,7 +183,7 @@ struct DrainWritesRequest {
 
 // Returns kWouldBlock if another mount that has a lease on the file is executing it.
 struct CheckExecutionRequest {
-  FAIRFS_METADATA_REQUEST(578, EmptyReply, false);
+  FAIRFS_METADATA_REQUEST(578, EmptyReply, false, kOther);
   static constexpr size_t kRequiredFieldCount = 2;
 
   RequestContext context;
@@ -215,7 +215,7 @@ struct LookUpReply {
 
 // Returns the inode `base` and its entry `name`, with leases on both.
 struct LookUpRequest {
-  FAIRFS_METADATA_REQUEST(573, LookUpReply, false);
+  FAIRFS_METADATA_REQUEST(573, LookUpReply, false, kNamespace);
 
   RequestContext context;
   LeaseEpoch epoch = 0;
@@ -230,7 +230,7 @@ struct LeasedListReply {
 
 // A ListRequest that also asks for leases on the entries.
 struct LeasedListRequest {
-  FAIRFS_METADATA_REQUEST(574, LeasedListReply, false);
+  FAIRFS_METADATA_REQUEST(574, LeasedListReply, false, kNamespace);
 
   RequestContext context;
   LeaseEpoch epoch = 0;

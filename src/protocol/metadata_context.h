@@ -61,11 +61,22 @@ struct PathReference {
   std::string path;
 };
 
+enum class RequestScope : uint8_t {
+  // Reveals names or attributes, so its reply waits for the revocations of the inodes that it has read.
+  kNamespace,
+  // Uses a file that is already open. A holder may need the reply before it can acknowledge a revocation,
+  // and it is served even if its job has got another owner.
+  kOpenFile,
+  // Sessions, polls, administration, and other requests that need neither.
+  kOther,
+};
+
 // Declares what Dispatcher needs of a request struct. `Body` is the reply.
-#define FAIRFS_METADATA_REQUEST(type, Body, is_mutation) \
-  static constexpr MessageType kType = type;             \
-  static constexpr Access kAccess = Access::kAnyPeer;    \
-  static constexpr bool kIsMutation = is_mutation;       \
+#define FAIRFS_METADATA_REQUEST(type, Body, is_mutation, scope) \
+  static constexpr MessageType kType = type;                    \
+  static constexpr Access kAccess = Access::kAnyPeer;           \
+  static constexpr bool kIsMutation = is_mutation;              \
+  static constexpr RequestScope kScope = RequestScope::scope;   \
   using Reply = Body
 
 }  // namespace fairfs

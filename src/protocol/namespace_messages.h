@@ -15,7 +15,7 @@ inline constexpr size_t kMaxExtendedAttributeCount = 128;
 
 // Serves lookup, getattr, stat, lstat and access.
 struct StatRequest {
-  FAIRFS_METADATA_REQUEST(500, FileAttributes, false);
+  FAIRFS_METADATA_REQUEST(500, FileAttributes, false, kNamespace);
 
   RequestContext context;
   PathReference path;
@@ -25,7 +25,7 @@ struct StatRequest {
 
 // Serves mkdir, symlink and mknod.
 struct MakeNodeRequest {
-  FAIRFS_METADATA_REQUEST(501, FileAttributes, true);
+  FAIRFS_METADATA_REQUEST(501, FileAttributes, true, kNamespace);
 
   RequestContext context;
   PathReference path;
@@ -51,7 +51,7 @@ struct RemoveReply {
 
 // Serves unlink and rmdir.
 struct RemoveRequest {
-  FAIRFS_METADATA_REQUEST(502, RemoveReply, true);
+  FAIRFS_METADATA_REQUEST(502, RemoveReply, true, kNamespace);
   static constexpr size_t kRequiredFieldCount = 4;
 
   RequestContext context;
@@ -66,7 +66,7 @@ struct RemoveRequest {
 };
 
 struct RenameRequest {
-  FAIRFS_METADATA_REQUEST(503, EmptyReply, true);
+  FAIRFS_METADATA_REQUEST(503, EmptyReply, true, kNamespace);
   static constexpr size_t kRequiredFieldCount = 4;
 
   RequestContext context;
@@ -79,7 +79,7 @@ struct RenameRequest {
 
 // Creates a hard link. A symlink at `source` is not followed.
 struct LinkRequest {
-  FAIRFS_METADATA_REQUEST(504, FileAttributes, true);
+  FAIRFS_METADATA_REQUEST(504, FileAttributes, true, kNamespace);
 
   RequestContext context;
   PathReference source;
@@ -91,7 +91,7 @@ struct ReadLinkReply {
 };
 
 struct ReadLinkRequest {
-  FAIRFS_METADATA_REQUEST(505, ReadLinkReply, false);
+  FAIRFS_METADATA_REQUEST(505, ReadLinkReply, false, kNamespace);
 
   RequestContext context;
   PathReference path;
@@ -104,7 +104,7 @@ struct TimeUpdate {
 
 // Serves chmod, chown and utimens. See TruncateRequest for the size.
 struct SetAttributesRequest {
-  FAIRFS_METADATA_REQUEST(506, FileAttributes, true);
+  FAIRFS_METADATA_REQUEST(506, FileAttributes, true, kNamespace);
 
   RequestContext context;
   PathReference path;
@@ -126,7 +126,7 @@ struct ListReply {
 };
 
 struct ListRequest {
-  FAIRFS_METADATA_REQUEST(507, ListReply, false);
+  FAIRFS_METADATA_REQUEST(507, ListReply, false, kNamespace);
 
   RequestContext context;
   PathReference path;
@@ -149,7 +149,7 @@ constexpr bool IsAclAttribute(std::string_view name) {
 
 // Names must begin with "user." or name an ACL; others give kUnsupported. These requests follow symlinks.
 struct GetExtendedAttributeRequest {
-  FAIRFS_METADATA_REQUEST(508, ExtendedAttributeReply, false);
+  FAIRFS_METADATA_REQUEST(508, ExtendedAttributeReply, false, kNamespace);
 
   RequestContext context;
   PathReference path;
@@ -157,7 +157,7 @@ struct GetExtendedAttributeRequest {
 };
 
 struct SetExtendedAttributeRequest {
-  FAIRFS_METADATA_REQUEST(509, EmptyReply, true);
+  FAIRFS_METADATA_REQUEST(509, EmptyReply, true, kNamespace);
 
   RequestContext context;
   PathReference path;
@@ -171,14 +171,14 @@ struct ExtendedAttributeNames {
 };
 
 struct ListExtendedAttributesRequest {
-  FAIRFS_METADATA_REQUEST(510, ExtendedAttributeNames, false);
+  FAIRFS_METADATA_REQUEST(510, ExtendedAttributeNames, false, kNamespace);
 
   RequestContext context;
   PathReference path;
 };
 
 struct GetLayoutPolicyRequest {
-  FAIRFS_METADATA_REQUEST(511, LayoutPolicy, false);
+  FAIRFS_METADATA_REQUEST(511, LayoutPolicy, false, kNamespace);
 
   RequestContext context;
   PathReference path;
@@ -186,7 +186,7 @@ struct GetLayoutPolicyRequest {
 
 // Applies to a file's future segments, or to a directory's future entries.
 struct SetLayoutPolicyRequest {
-  FAIRFS_METADATA_REQUEST(512, EmptyReply, true);
+  FAIRFS_METADATA_REQUEST(512, EmptyReply, true, kNamespace);
 
   RequestContext context;
   PathReference path;

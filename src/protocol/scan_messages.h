@@ -92,7 +92,7 @@ struct ScanReply {
 
 // Returns the reply that ApplyScanRequest would, and changes nothing.
 struct PreviewScanRequest {
-  FAIRFS_METADATA_REQUEST(680, ScanReply, false);
+  FAIRFS_METADATA_REQUEST(680, ScanReply, false, kNamespace);
 
   RequestContext context;
   ScanParameters parameters;
@@ -100,7 +100,7 @@ struct PreviewScanRequest {
 
 // Tests and changes each entry in one transaction, so a file that has just been used is never removed.
 struct ApplyScanRequest {
-  FAIRFS_METADATA_REQUEST(681, ScanReply, true);
+  FAIRFS_METADATA_REQUEST(681, ScanReply, true, kNamespace);
   static constexpr size_t kRequiredFieldCount = 2;
 
   RequestContext context;
