@@ -113,8 +113,6 @@ void KernelSize::EndChange() {
 
 void KernelSize::SendRaise() {
   change_ = Change::kRaising;
-  // A reply from SizeState::kUnchecked may yet lower the size. The raise discards it only if the size grows.
-  if (min_size_ == 0) context_.kernel.DiscardAttributeReplies(file_);
   ScheduleProbe();
   context_.kernel.RaiseSize(
       file_, size_, lifetime_.Guard([this, size = size_, version = version_, number = change_number_] {
