@@ -61,8 +61,7 @@ The figures are from one machine at a load average of about 100. `tests/mount_mo
 | That writer's rate | It got one write in each turn | It keeps its right as long as it has waited, unless it is idle for 20 ms | 5 a second (0.3.0: 31) | 136, with a longest wait of 0.47 s |
 
 - A shared page can now be older than a write that has been in flight for 1 s, as in 0.3.0. The notice before that write's acknowledgement drops it, and so do those that the leader sends every 0.5 s meanwhile.
-- A review of the unchecked size found two more false ends of file, which only the model has shown (`follower_test.cc`). A create request for a file that was open for appending
-  was answered with the size unchecked, and now makes it unbounded. A stat reply from before the open could undo a raise that had changed nothing, and is now discarded.
+- A review of the unchecked size found two more false ends of file ([WRONG141](bugs/wrong141-unchecked-size-at-open.md)).
 - An exclusive request doubles its timeout each time, because two slow writers would otherwise alternate forever.
 - The longer turn alone (100 ms) made the mapper lose its leases, and the writer wait 2.5 s: an invalidation writes back one page at a time. A drop that meets a dirty page now runs 32 invalidations,
   which gave 0.8 to 1.3 s. The turn was then halved for a margin.
