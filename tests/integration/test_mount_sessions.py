@@ -134,11 +134,18 @@ def test_lost_description_lock_fails_write_through_second_descriptor(descriptors
     assert os.pread(second, 3, 0) == b"New"
 
 
-def test_lost_flock_fails_write_of_child_through_own_descriptor(descriptors_after_lock_loss):
+@pytest.mark.parametrize("is_lock_inherited", [True, False])
+def test_lost_flock_fails_write_of_child_through_own_descriptor(
+    descriptors_after_lock_loss, is_lock_inherited
+):
     locked, second = descriptors_after_lock_loss["inherited"]
     path = Path(get_path(locked))
     command = ["dd", f"of={path.name}", "conv=notrunc"]
-    child = subprocess.run(command, input=b"bad", cwd=path.parent, user=path.stat().st_uid, timeout=120)
+    child = subprocess.run(
+        command, input=b"bad", stderr=PIPE, cwd=path.parent, user=path.stat().st_uid, timeout=120,
+        pass_fds=[locked] if is_lock_inherited else [], env=os.environ | {"LC_ALL": "C"},
+    )
+    assert f"error writing '{path.name}': Input/output error" in child.stderr.decode()
     assert (child.returncode, read_in_other_process(second)) == (1, b"new")
 
 
