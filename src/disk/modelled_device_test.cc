@@ -2,27 +2,22 @@
 
 #include "common/test_support.h"
 #include "fakes/memory_device.h"
+#include "fakes/forwarding_executor.h"
 
 namespace fairfs {
 namespace {
 
 // Fires every timer late, as a loaded machine does.
-class LateExecutor final : public Executor {
+class LateExecutor final : public ForwardingExecutor {
  public:
-  LateExecutor(Executor& executor, Duration lateness) : executor_(executor), lateness_(lateness) {}
+  LateExecutor(Executor& parent, Duration lateness) : ForwardingExecutor(parent), lateness_(lateness) {}
 
-  TimePoint GetTime() const override { return executor_.GetTime(); }
-  WallTime GetWallTime() const override { return executor_.GetWallTime(); }
-  uint64_t GenerateRandom() override { return executor_.GenerateRandom(); }
-  void Post(Task task) override { executor_.Post(std::move(task)); }
   TimerId ScheduleAt(TimePoint time, Task task) override {
-    return executor_.ScheduleAt(time + lateness_, std::move(task));
+    return ForwardingExecutor::ScheduleAt(time + lateness_, std::move(task));
   }
-  void CancelTimer(TimerId timer) override { executor_.CancelTimer(timer); }
 
  private:
-  Executor& executor_;
-  Duration lateness_;
+  const Duration lateness_;
 };
 
 class ModelledDeviceTest : public testing::Test {

@@ -4,6 +4,7 @@
 
 #include "common/test_support.h"
 #include "fakes/memory_device.h"
+#include "fakes/forwarding_executor.h"
 #include "replication/streaming_replica.h"
 #include "storage_server/engine_fixture.h"
 
@@ -492,19 +493,13 @@ TEST_F(DiskEngineTest, StallTimeReportsAnOperationThatDoesNotComplete) {
 }
 
 // As on a real clock, no two calls of GetTime return the same time.
-class AdvancingClockExecutor final : public Executor {
+class AdvancingClockExecutor final : public ForwardingExecutor {
  public:
-  explicit AdvancingClockExecutor(Executor& parent) : parent_(parent) {}
+  using ForwardingExecutor::ForwardingExecutor;
 
-  TimePoint GetTime() const override { return time_ = std::max(time_ + 1ns, parent_.GetTime()); }
-  WallTime GetWallTime() const override { return parent_.GetWallTime(); }
-  uint64_t GenerateRandom() override { return parent_.GenerateRandom(); }
-  void Post(Task task) override { parent_.Post(std::move(task)); }
-  TimerId ScheduleAt(TimePoint time, Task task) override { return parent_.ScheduleAt(time, std::move(task)); }
-  void CancelTimer(TimerId timer) override { parent_.CancelTimer(timer); }
+  TimePoint GetTime() const override { return time_ = std::max(time_ + 1ns, ForwardingExecutor::GetTime()); }
 
  private:
-  Executor& parent_;
   mutable TimePoint time_;
 };
 
