@@ -8,6 +8,9 @@ scripts would lose the only test of many bugs. We deleted a script only if a det
 which we checked by reading that test. A script stays if the test covers one component of a longer sequence (the handshake
 for WRONG84, the isolation detector for HANG5), or if it is a race of a mount's data. The history has the deleted scripts.
 
+We deleted `fairness/limited_job_stalls_below_its_limit` and `fairness/limited_job_gets_bursts_and_silence` (SHARE3) by mistake, and
+restored them: `RandomReaderBelowItsLimitDoesNotWait` and `LimitedJobWithLargeRequestsRunsSteadily` are weaker than these scripts.
+
 | Bug | Deleted script | Test that covers it |
 | --- | --- | --- |
 | LOSS1 | `clients/expired_handle_loses_write` | `WriteOfLostHandleAfterTruncationIsInTheSize` |
@@ -132,11 +135,9 @@ for WRONG84, the isolation detector for HANG5), or if it is a race of a mount's 
 | HANG57 | `history/repair_on_nearly_full_disk_blocks_writes` | `RepairOnANearlyFullDiskDoesNotBlockOverwrites` |
 | HANG58 | `mount/link_in_root_deadlocks_first_open` | `test_link_into_root_overlaps_first_size_probe` |
 | HANG69 | `operator/accept_loss_starts_member_from_before_restore` | `WitnessedLogPrevailsOverAnEqualNumberOfMembers` |
-| SHARE3 | `fairness/limited_job_stalls_below_its_limit` | `RandomReaderBelowItsLimitDoesNotWait` |
 | SHARE3 | `fairness/limited_random_reader_stalls_on_wide_file` | `RandomReaderBelowItsLimitDoesNotWait` |
 | SHARE3 | `fairness/new_limit_stops_running_job` | `NewLimitDoesNotStopARunningJob` |
 | SHARE3 | `fairness/limited_job_starves_its_own_processes` | `LimitedJobServesAllOfItsProcesses` |
-| SHARE3 | `fairness/limited_job_gets_bursts_and_silence` | `LimitedJobWithLargeRequestsRunsSteadily` |
 | SHARE4 | `fairness/limited_job_blocks_reader_on_same_mount` | `test_reader_does_not_wait_for_fetch_of_limited_job` |
 | SHARE5 | `fairness/account_gains_by_narrow_job` | `AccountGainsNothingFromAJobOnUncontendedDisks` |
 | SHARE5 | `fairness/account_gains_by_splitting` | `AccountGainsNothingFromHundredsOfJobs` |

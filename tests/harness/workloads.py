@@ -40,9 +40,11 @@ def start_modelled_cluster(
             yield cluster
 
 
-def run_workload(cluster: Cluster, jobs: list[dict[str, Any]], duration_s: float) -> dict[str, list[Request]]:
-    """Run the job tables `jobs` for `duration_s` and return each job's requests."""
-    document = {"name": "test", "duration_s": duration_s, "seed": 1, "job": jobs}
+def run_workload(
+    cluster: Cluster, jobs: list[dict[str, Any]], duration_s: float, **workload_keys: object
+) -> dict[str, list[Request]]:
+    """Run the job tables `jobs` for `duration_s`, with top-level `workload_keys`. Return their requests."""
+    document = {"name": "test", "duration_s": duration_s, "seed": 1, **workload_keys, "job": jobs}
     workload_path = cluster.directory / "workload.toml"
     workload_path.write_text("".join(f"{key} = {format_toml(value)}\n" for key, value in document.items()))
     output_directory = Path(tempfile.mkdtemp(dir=cluster.directory))
