@@ -37,7 +37,8 @@ set(directories src/common src/rpc src/protocol src/erasure src/security src/dis
                 src/bench src/cli)
 if(FAIRFS_BUILD_TESTS)
   list(APPEND directories tests/fakes tests/history tests/simulation tests/mount_model tests/fairness tests/faults
-                          tests/migration_model tests/integration tests/formats tests/fuzz tools tools/peers examples)
+                          tests/migration_model tests/integration tests/formats tests/fuzz tools tools/peers
+                          examples experiments/kernel-limits)
 endif()
 list(APPEND directories packaging)
 foreach(directory IN LISTS directories)

@@ -95,3 +95,14 @@ All on one machine at a load average of 75 to 105, so they are only indications.
 | Lines of `src/fuse`, by these changes | | 550 more |
 
 The simulator's election case passed 200 seeds. Its pause case fails a read at seed 16 (WRONG63).
+
+## The main job after all changes to the mount and the scheduler
+
+`main-job.toml` for 20 s on a quiet 32-core machine, alternately, 0e91892 against 2f68a6f. Every run verified its data.
+
+| Checkpoint, MiB/s | Before | After | Medians |
+| --- | --- | --- | --- |
+| Through the library | 2,968, 2,960, 2,963 | 2,978, 2,929, 2,901 | -1.1% |
+| Through four mounts | 1,362, 1,433, 1,434 | 1,243, 1,332, 1,293 | -9.8%, against a target of 5% |
+
+Four mounts are far below the disks' limit in both versions. The slowest request of a stream through them also rose, from 2.1 to 3.9 s to 5.4 to 7.5 s.

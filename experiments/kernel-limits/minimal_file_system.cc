@@ -1,7 +1,6 @@
 // A minimal FUSE file system that shows which limits of the mount are the kernel's. Each experiment prints
 // what it observed, and the exit status is 0 if all limits were found. Run it as root:
-//   g++ -std=c++20 minimal_file_system.cc $(pkg-config --cflags --libs fuse3) -o minimal && timeout 60
-//   ./minimal
+//   timeout 60 build/bin/minimal_file_system
 #define FUSE_USE_VERSION 314
 #include <fcntl.h>
 #include <fuse_lowlevel.h>

@@ -20,8 +20,8 @@ class SkewedExecutor final : public ForwardingExecutor {
 class LeaderClockTest : public ClientTest, public testing::WithParamInterface<Duration> {
  protected:
   // Writes a file and sets its modification time, 200 ms apart. A writer whose clock is ahead writes first,
-  // and its open's request is delayed. Otherwise it writes last, and the reply is delayed. Returns whether the
-  // later of the two determines the time.
+  // and its open's request is delayed. Otherwise it writes last, and the reply is delayed. Returns whether
+  // the later of the two determines the time.
   bool IsOrderKept(Duration open_delay) {
     const bool is_write_later = GetParam() < 0s;
     network.SetDeliveryPolicy([=](const Envelope& envelope) {
@@ -30,7 +30,8 @@ class LeaderClockTest : public ClientTest, public testing::WithParamInterface<Du
     });
     const std::shared_ptr<FileHandle> file =
         Wait<std::shared_ptr<FileHandle>>([&](auto done) {
-          writer_.Open({.path = {.path = "file"}, .is_writable = true, .create = true}, 0, {}, std::move(done));
+          writer_.Open({.path = {.path = "file"}, .is_writable = true, .create = true}, 0, {},
+                       std::move(done));
         }).value();
     const FileTime explicit_time(1234s);
     for (const bool is_write : {!is_write_later, is_write_later}) {
@@ -43,10 +44,9 @@ class LeaderClockTest : public ClientTest, public testing::WithParamInterface<Du
       executor.RunFor(200ms);
     }
     EXPECT_OK(Close(*file));
-    const FileAttributes attributes =
-        Wait<FileAttributes>([&](auto done) {
-          second.core.Stat({.path = {.path = "file"}}, {}, std::move(done));
-        }).value();
+    const FileAttributes attributes = Wait<FileAttributes>([&](auto done) {
+                                        second.core.Stat({.path = {.path = "file"}}, {}, std::move(done));
+                                      }).value();
     return (attributes.modification_time == explicit_time) != is_write_later;
   }
 

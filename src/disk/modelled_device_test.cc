@@ -1,8 +1,8 @@
 #include "disk/modelled_device.h"
 
 #include "common/test_support.h"
-#include "fakes/memory_device.h"
 #include "fakes/forwarding_executor.h"
+#include "fakes/memory_device.h"
 
 namespace fairfs {
 namespace {

@@ -3,8 +3,8 @@
 #include <cstring>
 
 #include "common/test_support.h"
-#include "fakes/memory_device.h"
 #include "fakes/forwarding_executor.h"
+#include "fakes/memory_device.h"
 #include "replication/streaming_replica.h"
 #include "storage_server/engine_fixture.h"
 
