@@ -11,6 +11,7 @@ the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each
 - [Why mixes missed their shares](pacing-light-jobs.md)
 - [The checkpoint among other jobs: anticipation and placement margin](anticipation.md)
 - [Blocking jobs beside a stream](blocking-jobs.md)
+- [Requests that gather at one disk](gathered-requests.md)
 - [A light job kept its excess share of the metadata log](metadata-log-share.md)
 - [The gap between the model and real processes](cpu-scheduling.md)
 - [The baseline](baseline.md)
@@ -87,6 +88,7 @@ the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each
 - [Local clusters and the benchmark](local-cluster-and-benchmark.md)
 - [Performance of release 0.1.0](performance-0.1.0.md)
 - [Performance of builds after release 0.1.0](performance-after-0.1.0.md)
+- [Earlier measurements](earlier-measurements.md)
 
 ## Tests
 

@@ -1,7 +1,7 @@
 fairfs_add_component(client
   DEPENDS fairfs_protocol fairfs_rpc fairfs_security absl::inlined_vector absl::node_hash_map
   TEST_DEPENDS fairfs_metadata fairfs_storage_server
-  TEST_SHARD_COUNT 12)
+  TEST_SHARD_COUNT 24)
 
 # libfairfs.so, which applications link.
 set(export_map ${CMAKE_CURRENT_SOURCE_DIR}/c_interface/exports.map)

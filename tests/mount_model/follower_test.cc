@@ -29,6 +29,9 @@ class FollowerRun {
       });
     }
     ASSERT_TRUE(RunUntil([&] { return finished_follower_count_ == mounts_.size(); }));
+    // An operation in progress owns its file, so a mount that is killed during one would leak both.
+    ASSERT_TRUE(RunUntil([&] { return finished_appender_count_ == mounts_.size(); }));
+    cluster_.scheduler().RunFor(200ms);
   }
 
   // The kernel's size is too large at the open, so the raise does not make it discard the reply.
@@ -77,6 +80,7 @@ class FollowerRun {
   }
 
   void RepeatAppend(SimulatedMount& mount) {
+    if (finished_follower_count_ == mounts_.size()) return void(++finished_appender_count_);
     const uint64_t length = 1 + mount.executor().GenerateRandom() % (2 * page_size_);
     mount.kernel().Append(std::string(length, 'x'), [this, &mount](uint64_t end) {
       acknowledged_size_ = std::max(acknowledged_size_, end);
@@ -102,6 +106,7 @@ class FollowerRun {
   std::deque<SimulatedMount> mounts_;
   uint64_t acknowledged_size_ = 0;
   size_t finished_follower_count_ = 0;
+  size_t finished_appender_count_ = 0;
 };
 
 void RunSeeds(const std::function<void(FollowerRun&)>& run_scenario) {
