@@ -59,6 +59,7 @@ class RecallTest : public testing::Test {
   }
 
   void RepeatWrite(Writer& writer) {
+    if (are_writers_stopped_) return;
     writer.mount->kernel().Write(8, "w", [this, &writer] {
       ++writer.write_count;
       writer.max_latency =
@@ -106,6 +107,7 @@ class RecallTest : public testing::Test {
   SimulationContext context_{cluster_.scheduler(), cluster_.network()};
   std::deque<SimulatedMount> mounts_;
   std::deque<Writer> writers_;
+  bool are_writers_stopped_ = false;
   bool is_cut_off_ = true;
   bool has_stalled_write_ended_ = false;
 };
@@ -156,6 +158,9 @@ TEST_F(RecallTest, AlternatingSlowWritersDoNotStarveExclusivePageRead) {
   const auto page = StartLoad(mapper);
   EXPECT_FALSE(RunUntil([&] { return !page->empty(); }, 1s));
   EXPECT_TRUE(RunUntil([&] { return !page->empty(); }, 30s));
+  // A recall in progress owns its file, so a mount that is killed during one would leak both.
+  are_writers_stopped_ = true;
+  RunFor(20s);
 }
 
 TEST_F(RecallTest, MappingAndWriterEachRunManyOperationsInOneTurn) {
