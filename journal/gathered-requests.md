@@ -85,3 +85,16 @@ build/bin/fairness_sweep --first-seed 50001 --count 320 --max-disks 8 --max-jobs
 
 Before release 0.4.0, no mix had a job below 0.8 of both its max-min and its weighted share, or an admitted wait over 2 s. In **8**, a job was below 0.8 of its max-min share, at worst at 0.45.
 The wait from end to end was over 2 s in **87**, and over 10 s in **14**. [Earlier sweeps](../journal/earlier-measurements.md#fairness-sweeps) had a job below 0.8 of its max-min share in **5** of 10 mixes on 1,000 servers, and a worst share of **0.06** on up to 12.
+
+## On real processes
+
+Three runs of 2355ea1 on a 32-core machine, each checked against its workload's expectations. The `share` workloads ran three at a time, the others alone.
+
+| Workload | Runs that hold | Misses |
+| --- | --- | --- |
+| `share2-equal-readers`, `share2-wide-overwriter`, `blocking-writers`, `main-job-nearline` | 3 | |
+| `share2-narrow-writer` | 2 | Slowest request 2.22 s |
+| `share2-other-replica-idle` | 1 | Stream at 89 and 119.4 MiB/s, against 120 |
+| `share7-segmented-checkpoint` | 1 | Checkpoint at 57 and 66 MiB/s, against 73 |
+| `share8-restart-reads` | 1 | Slowest request 2.27 and 2.26 s |
+| `blocking-collective` | 0 | 244 to 248 MiB/s, against 293 |
