@@ -3,7 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "protocol/base.h"
+#include "protocol/layout.h"
 
 namespace fairfs {
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/layout.h"
+
 namespace fairfs {
 namespace {
 

@@ -6,8 +6,9 @@
 // a chunk counts as zeros past its end. A chunk of length 0 is not stored.
 #pragma once
 
+#include "protocol/byte_range.h"
 #include "protocol/code_set_table.h"
-#include "protocol/layout.h"
+#include "protocol/object.h"
 
 namespace fairfs {
 
@@ -61,6 +62,18 @@ struct BaseRecord {
   CodeSetSelection sets;   // Has no sets if there is no data, and otherwise at most one for each stripe.
 
   friend bool operator==(const BaseRecord&, const BaseRecord&) = default;
+};
+
+// The committed bases of one segment.
+struct SegmentBases {
+  static constexpr size_t kRequiredFieldCount = 2;
+
+  // The highest id that had been issued when the segment was allocated or last truncated. Objects keep their
+  // eviction records when a truncation removes the bases, so requests outside all bases name this id.
+  BaseId floor;
+  std::vector<BaseRecord> bases;  // In order of range; disjoint.
+
+  friend bool operator==(const SegmentBases&, const SegmentBases&) = default;
 };
 
 // Checks the first two fields of a base.

@@ -1,4 +1,4 @@
-#include "protocol/base.h"
+#include "protocol/layout.h"
 
 #include <map>
 #include <random>

@@ -1,9 +1,9 @@
 // Messages about the chunks on one disk of a storage server. Types 180 to 199.
 #pragma once
 
-#include "protocol/base.h"
 #include "protocol/capability.h"
 #include "protocol/cluster_map.h"
+#include "protocol/layout.h"
 #include "protocol/scheduling_messages.h"
 #include "rpc/typed_rpc.h"
 

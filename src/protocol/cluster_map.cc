@@ -35,6 +35,7 @@ ClusterMapUpdate ClusterMap::GetChangesSince(uint64_t known_version) const {
   const auto is_newer = [&](const auto& entry) { return entry.modified_version > known_version; };
   std::ranges::copy_if(disks, std::back_inserter(update.disks), is_newer);
   std::ranges::copy_if(groups, std::back_inserter(update.groups), is_newer);
+  std::ranges::copy_if(pools, std::back_inserter(update.pools), is_newer);
   return update;
 }
 
@@ -43,6 +44,7 @@ bool ClusterMap::ApplyUpdate(const ClusterMapUpdate& update) {
   version = update.version;
   UpsertEntries(update.disks, disks);
   UpsertEntries(update.groups, groups);
+  UpsertEntries(update.pools, pools);
   return true;
 }
 
@@ -50,6 +52,7 @@ void ClusterMap::CommitChanges(ClusterMapUpdate changes) {
   changes.version = version + 1;
   for (DiskInfo& disk : changes.disks) disk.modified_version = changes.version;
   for (GroupInfo& group : changes.groups) group.modified_version = changes.version;
+  for (PoolInfo& pool : changes.pools) pool.modified_version = changes.version;
   ApplyUpdate(changes);
 }
 

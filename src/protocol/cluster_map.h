@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "protocol/code_set_table.h"
 #include "rpc/transport.h"
 
 namespace fairfs {
@@ -39,8 +40,20 @@ struct DiskInfo {
   uint64_t restore_stamp = 0;  // See FileSystemIdentity. Only that of disk 0 is used.
   // It has opened an old or damaged image at some time, so a copy on it may lack writes that it had received.
   bool has_lost_records = false;
+  PoolId pool;
 
   bool IsPlaceable() const { return is_up && mode == DiskMode::kActive; }
+};
+
+// A named set of disks. The members of a replica group or a code set are in one pool.
+struct PoolInfo {
+  static constexpr size_t kRequiredFieldCount = 5;
+
+  PoolId id;
+  std::string name;
+  bool is_flash = false;
+  uint64_t modified_version = 0;
+  std::optional<CodeTableId> code_table;  // For new bases. Without one, no data migrates to the pool.
 };
 
 struct GroupMember {
@@ -91,8 +104,9 @@ struct ClusterMapUpdate {
   uint64_t version = 0;
   std::vector<DiskInfo> disks;
   std::vector<GroupInfo> groups;
+  std::vector<PoolInfo> pools;
 
-  bool empty() const { return disks.empty() && groups.empty(); }
+  bool empty() const { return disks.empty() && groups.empty() && pools.empty(); }
 };
 
 struct FileSystemIdentity {
@@ -112,7 +126,13 @@ struct ClusterMap {
   uint64_t version = 0;
   std::vector<DiskInfo> disks;
   std::vector<GroupInfo> groups;
+  std::vector<PoolInfo> pools;
+  std::vector<CodeSetTable> code_tables;
 
+  const PoolInfo* FindPool(PoolId id) const { return id.value < pools.size() ? &pools[id.value] : nullptr; }
+  const CodeSetTable* FindCodeTable(CodeTableId id) const {
+    return id.value < code_tables.size() ? &code_tables[id.value] : nullptr;
+  }
   const DiskInfo* FindDisk(DiskId id) const { return id.value < disks.size() ? &disks[id.value] : nullptr; }
   const GroupInfo* FindGroup(GroupId id) const {
     return id.value < groups.size() ? &groups[id.value] : nullptr;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/result.h"
+#include "protocol/base.h"
 #include "protocol/object.h"
 
 namespace fairfs {
@@ -21,13 +22,6 @@ struct LayoutPolicy {
 
 // Returns kInvalidArgument unless `stripe_unit` is a power of two in [kMinStripeUnit, kMaxStripeUnit].
 Result<void> ValidateStripeUnit(uint32_t stripe_unit);
-
-struct ByteRange {
-  uint64_t begin = 0;
-  uint64_t end = 0;
-
-  friend bool operator==(const ByteRange&, const ByteRange&) = default;
-};
 
 // Returns sorted, disjoint ranges that cover `ranges`. Closes each gap of at most `max_gap` bytes, and then
 // the shortest gaps until at most `max_count` ranges remain.
@@ -59,7 +53,7 @@ struct LayoutMove {
   std::vector<StripeTarget> targets;   // May include sealed groups.
 };
 
-// From allocation until a truncation removes the whole segment, only the last two fields change.
+// From allocation until a truncation removes the whole segment, only the last three fields change.
 struct SegmentLayout {
   static constexpr size_t kRequiredFieldCount = 4;
 
@@ -70,6 +64,7 @@ struct SegmentLayout {
   // Requests carry the higher of this and the file's generation. A sealed object refuses lower ones.
   uint64_t generation = 0;
   std::vector<LayoutMove> moves;  // In order of generation.
+  SegmentBases bases;             // Hold the bytes that the groups do not have.
 };
 
 // The generations in [begin, end), which changes that a restore has undone may have given a file.

@@ -2,24 +2,12 @@
 // journal/chunk-formats.md.
 #pragma once
 
-#include "protocol/base.h"
+#include "protocol/layout.h"
 
 namespace fairfs {
 
 inline constexpr size_t kMaxSegmentBaseCount = 1024;
 inline constexpr size_t kMaxAttemptObjectCount = 65536;
-
-// The committed bases of one segment.
-struct SegmentBases {
-  static constexpr size_t kRequiredFieldCount = 2;
-
-  // The highest id that had been issued when the segment was allocated or last truncated. Objects keep their
-  // eviction records when a truncation removes the bases, so requests outside all bases name this id.
-  BaseId floor;
-  std::vector<BaseRecord> bases;  // In order of range; disjoint.
-
-  friend bool operator==(const SegmentBases&, const SegmentBases&) = default;
-};
 
 Result<void> ValidateSegmentBases(const SegmentBases& segment);
 

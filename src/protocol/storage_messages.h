@@ -26,6 +26,9 @@ struct ObjectTarget {
   uint32_t stripe_unit = kMinStripeUnit;  // Of the segment. Only writes and seals need it.
   // The client cannot reach `disk`, and sends the request to another member's shard, which forwards it.
   bool is_relayed = false;
+  // GetKnownBase at the request's offset. An object that has evicted that range to a higher base refuses a
+  // read or a conditional write with kStaleGeneration.
+  BaseId known_base;
 };
 
 // A writer's statement that it has no write in flight below `size`. If it writes sequentially, it will not
@@ -88,6 +91,9 @@ struct ReadReply {
   // has no data.
   bool is_redirected = false;
   uint32_t hole_end = 0;  // In the payload: the end of the last hole within `valid_length`, or 0.
+  // Sorted file ranges of the request in which the object has neither data nor the hole of a truncation. The
+  // segment's base supplies them. Empty if `known_base` is 0.
+  std::vector<ByteRange> unwritten_ranges;
 };
 
 // Reads a range inside one stripe unit. Sent to any synced member; a secondary may return kUsePrimary.
