@@ -175,14 +175,16 @@ Result<std::vector<uint64_t>> ChooseDiskSizes(const Workload& workload, uint64_t
     std::ranges::transform(demands, minimum_sizes.begin(), ComputeMinimumSize);
     preferred_sizes = ComputePreferredSizes(workload, demands);
   }
+  const double flash_bytes =
+      1.0 * workload.server_count * workload.flash.disks_per_server * workload.flash.size;
   const double required_bytes =
-      std::reduce(minimum_sizes.begin(), minimum_sizes.end()) * workload.disks_per_server;
+      std::reduce(minimum_sizes.begin(), minimum_sizes.end()) * workload.disks_per_server + flash_bytes;
   if (required_bytes > static_cast<double>(available_bytes)) {
     return MakeError(ErrorCode::kNoSpace, "the disks of workload {} need {:.1f} GiB, and {} is available",
                      workload.name, required_bytes / kGiB, FormatSize(available_bytes));
   }
   const double slack_bytes =
-      std::reduce(preferred_sizes.begin(), preferred_sizes.end()) * workload.disks_per_server -
+      std::reduce(preferred_sizes.begin(), preferred_sizes.end()) * workload.disks_per_server + flash_bytes -
       required_bytes;
   const double slack_fraction =
       std::min(1.0, (static_cast<double>(available_bytes) - required_bytes) / std::max(slack_bytes, 1.0));

@@ -5,8 +5,9 @@
 
 namespace fairfs {
 
-// Returns the disk size for each server. It includes slack for uneven placement and cleaning, which shrinks
-// if the disks would exceed `available_bytes`. Returns kNoSpace if they do not fit even without slack.
+// Returns the disk size for each server, apart from flash. It includes slack for uneven placement and
+// cleaning, which shrinks if the disks would exceed `available_bytes`. Returns kNoSpace if they do not fit
+// even without slack.
 Result<std::vector<uint64_t>> ChooseDiskSizes(const Workload& workload, uint64_t available_bytes);
 
 // Returns the memory of the processes' buffers.

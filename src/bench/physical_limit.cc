@@ -5,6 +5,8 @@
 #include <limits>
 #include <map>
 
+#include "common/pool_names.h"
+
 namespace fairfs {
 namespace {
 
@@ -12,6 +14,7 @@ using ServerSet = std::bitset<kMaxServerCount>;
 
 constexpr size_t kMaxBottleneckCount = 256;
 constexpr int64_t kTimeSampleCount = 600;
+constexpr uint32_t kMigrationQueueDepth = 4096;
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
 struct Demand {
@@ -109,17 +112,18 @@ std::vector<double> FillRates(const std::vector<Demand>& demands, const std::vec
 }
 
 std::optional<DiskModelConfig> FindCommonModel(const ClusterConfig& cluster) {
-  const std::optional<DiskModelConfig> model = cluster.storage_servers.at(0).disks.at(0).model;
+  std::optional<DiskModelConfig> model;
   for (const StorageServerConfig& server : cluster.storage_servers) {
-    if (std::ranges::any_of(server.disks, [&](const DiskConfig& disk) { return disk.model != model; }))
-      return {};
+    for (const DiskConfig& disk : server.disks) {
+      if (!disk.model || (model && model != disk.model)) return {};
+      model = disk.model;
+    }
   }
   return model;
 }
 
-}  // namespace
-
-std::vector<double> ComputePhysicalLimits(const Workload& workload, const ClusterConfig& cluster) {
+// Returns the limits of `workload` on the disks of `cluster`, which form one pool.
+std::vector<double> ComputePoolLimits(const Workload& workload, const ClusterConfig& cluster) {
   const std::optional<DiskModelConfig> model = FindCommonModel(cluster);
   if (!model) return {};
   const std::vector<JobSpec>& jobs = workload.jobs;
@@ -148,6 +152,54 @@ std::vector<double> ComputePhysicalLimits(const Workload& workload, const Cluste
     }
   }
   for (size_t job = 0; job < jobs.size(); ++job) limits[job] /= std::max(active_weights[job], 1.0);
+  return limits;
+}
+
+ClusterConfig SelectDisks(ClusterConfig cluster, bool is_flash) {
+  for (StorageServerConfig& server : cluster.storage_servers) {
+    std::erase_if(server.disks,
+                  [&](const DiskConfig& disk) { return (disk.pool == kFlashPoolName) != is_flash; });
+  }
+  return cluster;
+}
+
+// The files that sequential writers have at one time, with both copies, must fit in `flash`.
+bool FitsInFlash(const Workload& workload, const ClusterConfig& flash) {
+  double free_bytes = 0;
+  for (const StorageServerConfig& server : flash.storage_servers) {
+    for (const DiskConfig& disk : server.disks) free_bytes += disk.size;
+  }
+  for (const JobSpec& job : workload.jobs) {
+    if (job.GetWriteFraction() > 0) free_bytes -= 2.0 * job.file_size * job.CountFiles();
+  }
+  return free_bytes > 0;
+}
+
+}  // namespace
+
+std::vector<double> ComputePhysicalLimits(const Workload& workload, const ClusterConfig& cluster) {
+  const ClusterConfig flash = SelectDisks(cluster, /*is_flash=*/true);
+  const ClusterConfig capacity = SelectDisks(cluster, /*is_flash=*/false);
+  if (!FindCommonModel(flash) || !FindCommonModel(capacity)) return ComputePoolLimits(workload, cluster);
+  const bool fits_in_flash = FitsInFlash(workload, flash);
+  Workload on_flash = workload;
+  Workload on_capacity = workload;
+  for (size_t index = 0; index < workload.jobs.size(); ++index) {
+    if (workload.jobs[index].GetWriteFraction() == 0) {
+      on_flash.jobs[index].schedule.stop = 0s;
+    } else if (fits_in_flash) {
+      on_capacity.jobs[index].schedule.stop = 0s;
+    } else {
+      // Migration is not bound by the latency of the job's own requests.
+      on_capacity.jobs[index].queue_depth = kMigrationQueueDepth;
+    }
+  }
+  const std::vector<double> flash_limits = ComputePoolLimits(on_flash, flash);
+  std::vector<double> limits = ComputePoolLimits(on_capacity, capacity);
+  for (size_t index = 0; index < limits.size(); ++index) {
+    if (workload.jobs[index].GetWriteFraction() == 0) continue;
+    limits[index] = fits_in_flash ? flash_limits[index] : std::min(flash_limits[index], limits[index]);
+  }
   return limits;
 }
 

@@ -96,9 +96,10 @@ Result<uint64_t> GetAvailableDiskSpace(const std::string& directory, const Workl
   const uint64_t free_bytes = status.f_bavail * status.f_bsize;
   if (status.f_type != TMPFS_MAGIC) return free_bytes;
   uint64_t memory = GetAvailableMemory();
-  memory -=
-      std::min(memory, kFixedMemory + workload.server_count *
-                                          (kMemoryPerServer + workload.disks_per_server * kMemoryPerDisk));
+  memory -= std::min(
+      memory, kFixedMemory + workload.server_count * (kMemoryPerServer + (workload.disks_per_server +
+                                                                          workload.flash.disks_per_server) *
+                                                                             kMemoryPerDisk));
   for (const JobSpec& job : workload.jobs) {
     // The data of a request in flight is in its process and in two servers.
     memory -= std::min(memory / 3, CountBufferBytes(job, job.process_count)) * 3;
@@ -132,6 +133,9 @@ Result<std::unique_ptr<TemporaryCluster>> TemporaryCluster::Start(const Workload
                               .disk_sizes = *sizes,
                               .is_sparse = false,
                               .disk_model = workload.disk_model,
+                              .flash_per_server = workload.flash.disks_per_server,
+                              .flash_size = workload.flash.size,
+                              .flash_model = workload.flash.model,
                               .disk_directory = paths.disk_directory,
                               .scheduler = workload.scheduler};
   if (!options.disk_model &&
@@ -147,7 +151,7 @@ Result<std::unique_ptr<TemporaryCluster>> TemporaryCluster::Start(const Workload
   uint64_t total_size = 0;
   for (const StorageServerConfig& server : cluster->config().storage_servers) {
     disks.insert(disks.end(), server.disks.begin(), server.disks.end());
-    total_size += server.disks.size() * server.disks[0].size;
+    for (const DiskConfig& disk : server.disks) total_size += disk.size;
   }
   std::cerr << fmt::format("Starting {} servers with {} disks, {} in {}\n", workload.server_count,
                            disks.size(), FormatSize(total_size), disk_directory);

@@ -37,8 +37,17 @@ void ReadSeconds(const TomlTable& table, std::string_view key, Duration& value, 
 void ReadCluster(const TomlTable& table, Workload& workload) {
   table.ReadInteger("servers", workload.server_count, 2, kMaxServerCount);
   table.ReadInteger("disks_per_server", workload.disks_per_server, 1, kMaxDisksPerServer);
+  if (table.Contains("flash")) {
+    const TomlTable flash = table.GetTable("flash");
+    flash.Require({"size"});
+    workload.flash = {.disks_per_server = 1, .model = ReadDiskModelConfig(flash, kReferenceFlashModel)};
+    flash.ReadInteger("disks_per_server", workload.flash.disks_per_server, 1,
+                      kMaxDisksPerServer - workload.disks_per_server);
+    flash.ReadSize("size", workload.flash.size, kMinDiskSize, 1024 * kTiB);
+  }
   if (table.Contains("shard_count")) {
-    table.ReadInteger("shard_count", workload.shard_count.emplace(1), 1, workload.disks_per_server);
+    table.ReadInteger("shard_count", workload.shard_count.emplace(1), 1,
+                      workload.disks_per_server + workload.flash.disks_per_server);
   }
   table.ReadSize("disk_size", workload.disk_size, kMinDiskSize, 1024 * kTiB);
   if (table.Contains("disk")) workload.disk_model = ReadDiskModelConfig(table.GetTable("disk"));

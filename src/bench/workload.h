@@ -77,6 +77,12 @@ struct FaultSpec {
   double factor = 1;
 };
 
+struct FlashSpec {
+  uint32_t disks_per_server = 0;
+  uint64_t size = 0;
+  DiskModelConfig model;
+};
+
 struct Workload {
   std::string name = "workload";
   Duration duration{};
@@ -88,6 +94,7 @@ struct Workload {
   std::optional<uint32_t> shard_count;
   uint64_t disk_size = 0;  // Zero: derived from the jobs.
   std::optional<DiskModelConfig> disk_model;
+  FlashSpec flash;  // The write pool. The fields above describe the capacity pool.
   SchedulerConfig scheduler;
 
   std::vector<JobSpec> jobs;      // Copies are expanded.

@@ -2,12 +2,14 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 
+#include <algorithm>
 #include <memory>
 
 #include "cli/commands.h"
 #include "cluster/local_cluster.h"
 #include "common/file_io.h"
 #include "common/parse.h"
+#include "common/pool_names.h"
 #include "common/toml_table.h"
 
 namespace fairfs {
@@ -21,6 +23,8 @@ struct UpArguments {
   std::optional<uint32_t> metadata_server_count;
   std::optional<uint32_t> etcd_member_count;
   std::optional<std::string> disk_size;
+  std::optional<uint32_t> flash_per_server;
+  std::optional<std::string> flash_size;
   std::string disk_directory;
   std::vector<std::string> settings;
   bool has_disk_model = false;
@@ -41,34 +45,48 @@ Result<void> ApplyCount(std::string_view option, std::optional<uint32_t> value, 
   return MakeError(ErrorCode::kInvalidArgument, "{} {}: expected {} to {}", option, count, minimum, maximum);
 }
 
+Result<void> ApplyDiskSize(std::string_view option, const std::optional<std::string>& text, uint64_t& size) {
+  if (!text) return {};
+  const Result<uint64_t> parsed = ParseSize(*text);
+  if (!parsed) return MakeError(ErrorCode::kInvalidArgument, "{}: {}", option, parsed.error().message);
+  if (*parsed < kMinDiskSize) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} {}: expected at least {}", option, *text,
+                     FormatSize(kMinDiskSize));
+  }
+  size = *parsed;
+  return {};
+}
+
 Result<LocalClusterOptions> BuildOptions(const UpArguments& arguments) {
   LocalClusterOptions options{.disk_directory = arguments.disk_directory};
   FAIRFS_RETURN_IF_ERROR(
       ApplyCount("--servers", arguments.server_count, 2, kMaxServerCount, options.server_count));
   FAIRFS_RETURN_IF_ERROR(ApplyCount("--disks-per-server", arguments.disks_per_server, 1, kMaxDisksPerServer,
                                     options.disks_per_server));
-  FAIRFS_RETURN_IF_ERROR(
-      ApplyCount("--shards", arguments.shard_count, 1, options.disks_per_server,
-                 options.shard_count.emplace(GetDefaultShardCount(options.disks_per_server))));
+  FAIRFS_RETURN_IF_ERROR(ApplyCount("--flash-per-server", arguments.flash_per_server, 0,
+                                    kMaxDisksPerServer - options.disks_per_server, options.flash_per_server));
+  if (arguments.shard_count) {
+    FAIRFS_RETURN_IF_ERROR(ApplyCount("--shards", arguments.shard_count, 1,
+                                      options.disks_per_server + options.flash_per_server,
+                                      options.shard_count.emplace()));
+  }
   FAIRFS_RETURN_IF_ERROR(ApplyCount("--metadata-servers", arguments.metadata_server_count, 1,
                                     kMaxReplicatedServerCount, options.metadata_server_count));
   FAIRFS_RETURN_IF_ERROR(ApplyCount("--etcd-members", arguments.etcd_member_count, 1,
                                     kMaxReplicatedServerCount, options.etcd_member_count));
-  if (arguments.disk_size) {
-    const Result<uint64_t> size = ParseSize(*arguments.disk_size);
-    if (!size) return MakeError(ErrorCode::kInvalidArgument, "--disk-size: {}", size.error().message);
-    if (*size < kMinDiskSize) {
-      return MakeError(ErrorCode::kInvalidArgument, "--disk-size {}: expected at least {}",
-                       *arguments.disk_size, FormatSize(kMinDiskSize));
-    }
-    options.disk_sizes = {*size};
-  }
+  FAIRFS_RETURN_IF_ERROR(ApplyDiskSize("--disk-size", arguments.disk_size, options.disk_sizes[0]));
+  FAIRFS_RETURN_IF_ERROR(ApplyDiskSize("--flash-size", arguments.flash_size, options.flash_size));
+  if (arguments.flash_size && options.flash_per_server == 0)
+    return MakeError(ErrorCode::kInvalidArgument, "--flash-size needs --flash-per-server");
   const Result<TomlTable> settings = TomlTable::Parse("", "--set", arguments.settings);
   if (!settings) return ForwardError(settings);
   ReadSchedulerConfig(*settings, options.scheduler);
   options.security = ReadSecurityConfig(settings->GetTable("security"));
   if (settings->Contains("disk") || arguments.has_disk_model) {
     options.disk_model = ReadDiskModelConfig(settings->GetTable("disk"));
+  }
+  if (options.flash_per_server != 0 && (settings->Contains("flash") || options.disk_model)) {
+    options.flash_model = ReadDiskModelConfig(settings->GetTable("flash"), kReferenceFlashModel);
   }
   FAIRFS_RETURN_IF_ERROR(settings->Finish());
   return options;
@@ -80,9 +98,13 @@ Result<void> CheckSameCluster(const UpArguments& arguments, const LocalClusterOp
   const ClusterConfig& config = cluster.config();
   const StorageServerConfig server =
       config.storage_servers.empty() ? StorageServerConfig{.disks = {{}}} : config.storage_servers[0];
+  const size_t flash_count = std::ranges::count(server.disks, kFlashPoolName, &DiskConfig::pool);
   const std::pair<std::string_view, bool> differences[] = {
       {"--servers", arguments.server_count && options.server_count != config.storage_servers.size()},
-      {"--disks-per-server", arguments.disks_per_server && options.disks_per_server != server.disks.size()},
+      {"--disks-per-server",
+       arguments.disks_per_server && options.disks_per_server != server.disks.size() - flash_count},
+      {"--flash-per-server", arguments.flash_per_server && options.flash_per_server != flash_count},
+      {"--flash-size", arguments.flash_size && options.flash_size != server.disks.back().size},
       {"--shards", arguments.shard_count && options.shard_count != server.shard_count},
       {"--metadata-servers",
        arguments.metadata_server_count && options.metadata_server_count != config.metadata_servers.size()},
@@ -189,8 +211,12 @@ void RegisterCommands(Command root) {
       .AddOption("--disks-per-server", up->disks_per_server, "The number of disks of each (default 1)")
       .AddOption("--shards", up->shard_count, "The number of threads of each (default 1 for 6 disks)")
       .AddOption("--disk-size", up->disk_size, "The size of each sparse disk file (default 32GiB)")
+      .AddOption("--flash-per-server", up->flash_per_server,
+                 "The number of further disks of each in the pool 'flash' (default 0)")
+      .AddOption("--flash-size", up->flash_size, "The size of each of those (default 4GiB)")
       .AddOption("--disk-dir", up->disk_directory, "The directory for disk files (default --dir)")
-      .AddOption("--disk-model", up->has_disk_model, "Slow each disk down to the reference hard disk")
+      .AddOption("--disk-model", up->has_disk_model,
+                 "Slow each disk down to the reference hard disk or flash drive")
       .AddOption("--metadata-servers", up->metadata_server_count,
                  "The number of metadata servers (default 3)")
       .AddOption("--etcd-members", up->etcd_member_count, "The number of etcd members (default 3)")

@@ -21,6 +21,7 @@
 #include "cluster/readiness.h"
 #include "common/file_io.h"
 #include "common/parse.h"
+#include "common/pool_names.h"
 #include "disk/controlled_device.h"
 #include "metadata/etcd_wal.h"
 #include "security/process_identity.h"
@@ -81,7 +82,8 @@ Result<ClusterConfig> BuildConfig(const std::string& directory, const LocalClust
   }
   const std::string disk_directory =
       options.disk_directory.empty() ? directory : NormalizeDirectory(options.disk_directory);
-  const uint32_t shard_count = options.shard_count.value_or(GetDefaultShardCount(options.disks_per_server));
+  const uint32_t shard_count =
+      options.shard_count.value_or(GetDefaultShardCount(options.disks_per_server + options.flash_per_server));
   for (uint32_t index = 0; index < options.server_count; ++index) {
     const Result<uint16_t> port = ports.AllocatePorts(shard_count);
     if (!port) return ForwardError(port);
@@ -91,6 +93,11 @@ Result<ClusterConfig> BuildConfig(const std::string& directory, const LocalClust
       server.disks.push_back({fmt::format("{}/storage-{}/disk-{}", disk_directory, index, slot),
                               options.disk_sizes[std::min<size_t>(index, options.disk_sizes.size() - 1)],
                               options.is_sparse, options.disk_model});
+    }
+    for (uint32_t drive = 0; drive < options.flash_per_server; ++drive) {
+      server.disks.push_back({fmt::format("{}/storage-{}/flash-{}", disk_directory, index, drive),
+                              options.flash_size, options.is_sparse, options.flash_model,
+                              std::string(kFlashPoolName)});
     }
     config.storage_servers.push_back(std::move(server));
   }

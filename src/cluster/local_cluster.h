@@ -33,6 +33,9 @@ struct LocalClusterOptions {
   std::vector<uint64_t> disk_sizes = {32 * kGiB};  // For each server; the last one repeats.
   bool is_sparse = true;
   std::optional<DiskModelConfig> disk_model;
+  uint32_t flash_per_server = 0;  // In the slots after the other disks.
+  uint64_t flash_size = 4 * kGiB;
+  std::optional<DiskModelConfig> flash_model;
   std::string disk_directory;  // Default: the cluster's directory.
   SchedulerConfig scheduler;
   SecurityConfig security{.key_file = kDefaultKeyFileName};  // A missing key is generated.

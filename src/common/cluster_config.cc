@@ -7,8 +7,10 @@
 #include <filesystem>
 #include <limits>
 #include <map>
+#include <set>
 
 #include "common/parse.h"
+#include "common/pool_names.h"
 #include "common/toml_table.h"
 
 namespace fairfs {
@@ -102,7 +104,22 @@ class ConfigReader {
     table.ReadSize("size", disk.size, kMinDiskSize, 1024 * kTiB);
     table.ReadBool("sparse", disk.is_sparse);
     if (table.Contains("model")) disk.model = ReadDiskModelConfig(table.GetTable("model"));
+    if (table.Contains("pool")) disk.pool = ReadPoolName(table);
     return disk;
+  }
+
+  std::string ReadPoolName(const TomlTable& table) {
+    std::string name;
+    table.ReadString("pool", name);
+    absl::AsciiStrToLower(&name);
+    if (!IsValidPoolName(name)) {
+      table.Reject("pool", fmt::format("expected 1 to {} letters, digits, '-' and '_', other than \"{}\"",
+                                       kMaxPoolNameLength, kDefaultPoolKeyword));
+    }
+    pool_names_.insert(name);
+    if (pool_names_.size() > kMaxPoolCount)
+      table.Reject("pool", fmt::format("the file names more than {} pools", kMaxPoolCount));
+    return name;
   }
 
   std::string ReadAddress(const TomlTable& table, std::string_view key) {
@@ -137,6 +154,7 @@ class ConfigReader {
   std::string owner_;  // The section being read.
   std::string host_;   // Its host.
   std::map<std::pair<std::string, std::string>, std::string> owners_;
+  std::set<std::string> pool_names_;
 };
 
 Result<ClusterConfig> ReadClusterConfig(const Result<TomlTable>& root, const std::string& path) {
@@ -191,6 +209,7 @@ std::string FormatStorageServer(const StorageServerConfig& server, const std::st
     text += "  { path = " + FormatPath(disk.path, directory);
     if (disk.size != 0) text += fmt::format(", size = {}", disk.size);
     if (disk.is_sparse) text += ", sparse = true";
+    if (!disk.pool.empty()) text += ", pool = " + QuoteTomlString(disk.pool);
     if (disk.model) {
       text += fmt::format(
           ", model = {{ bandwidth_mib_s = {}, seek_ms = {}, flush_ms = {}, rotation_ms = {} }}",
@@ -277,8 +296,8 @@ SecurityConfig SecurityConfig::ResolvePaths(const std::string& directory) const 
   return {resolve(key_file), resolve(munge_socket)};
 }
 
-DiskModelConfig ReadDiskModelConfig(const TomlTable& table) {
-  DiskModelConfig model;
+DiskModelConfig ReadDiskModelConfig(const TomlTable& table, DiskModelConfig defaults) {
+  DiskModelConfig model = defaults;
   table.ReadNumber("bandwidth_mib_s", model.bandwidth_mib_s, 1, 1e6);
   table.ReadNumber("seek_ms", model.seek_ms, 0, 1000);
   table.ReadNumber("flush_ms", model.flush_ms, 0, 1000);

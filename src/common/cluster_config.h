@@ -43,11 +43,15 @@ struct DiskModelConfig {
   bool operator==(const DiskModelConfig&) const = default;
 };
 
+inline constexpr DiskModelConfig kReferenceFlashModel{
+    .bandwidth_mib_s = 3000, .seek_ms = 0.02, .flush_ms = 0.02};
+
 struct DiskConfig {
   std::string path;        // A file or block device.
   uint64_t size = 0;       // If nonzero, a missing file is created with this size.
   bool is_sparse = false;  // Whether that file allocates its space only as it is written.
   std::optional<DiskModelConfig> model;
+  std::string pool;  // If empty, a new disk joins the first pool of its kind, and a known one keeps its pool.
 };
 
 struct StorageServerConfig {
@@ -121,6 +125,6 @@ std::string FormatClusterConfig(const ClusterConfig& config, const std::string& 
 // Workload files have the same keys.
 void ReadSchedulerConfig(const TomlTable& table, SchedulerConfig& config);
 SecurityConfig ReadSecurityConfig(const TomlTable& table);
-DiskModelConfig ReadDiskModelConfig(const TomlTable& table);
+DiskModelConfig ReadDiskModelConfig(const TomlTable& table, DiskModelConfig defaults = {});
 
 }  // namespace fairfs

@@ -48,12 +48,12 @@ void LoadEntries(Transaction& transaction, Table table, std::vector<Entry>& entr
 
 ClusterState::ClusterState(SpeculativeState& state, bool is_placement_load_aware, bool has_planner_thread)
     : state_(state),
-      is_placement_load_aware_(is_placement_load_aware),
       controller_(state.executor().GetTime()),
-      planner_(has_planner_thread) {
+      placer_(map_, disk_statuses_, is_placement_load_aware, has_planner_thread) {
   Transaction transaction(state_);
   LoadEntries(transaction, Table::kDisk, map_.disks, map_.version);
   LoadEntries(transaction, Table::kGroup, map_.groups, map_.version);
+  LoadEntries(transaction, Table::kPool, map_.pools, map_.version);
   first_epoch_ = transaction.Get<Counters>(MakeKey(Table::kCounters)).value_or(Counters()).first_epoch;
   if (transaction.IsAborted()) map_ = {};
   committed_map_ = map_;
@@ -65,6 +65,7 @@ void ClusterState::HandleCommit(const WriteSet& writes) {
   ClusterMapUpdate update;
   CollectWrites(writes, Table::kDisk, update.disks, update.version);
   CollectWrites(writes, Table::kGroup, update.groups, update.version);
+  CollectWrites(writes, Table::kPool, update.pools, update.version);
   committed_map_.ApplyUpdate(update);
 }
 
@@ -81,7 +82,7 @@ void ClusterState::RunController() {
   if (!state_.IsConfirmed(0)) return;
   SubmitChanges(controller_.PlanChanges(map_, state_.executor().GetTime()));
   recent_file_count_ = 0;
-  burst_placement_.reset();
+  burst_placements_.clear();
   disk_statuses_.resize(map_.disks.size());
   for (const DiskInfo& disk : map_.disks) {
     if (const DiskReport* report = controller_.FindReport(disk)) {
@@ -89,9 +90,7 @@ void ClusterState::RunController() {
                                        report->remainder_bytes};
     }
   }
-  // An allocation does not wait for the thread, so the first one after a pause needs a recent plan to exist.
-  if (is_placement_load_aware_ && planner_.uses_thread())
-    planner_.GetPreferences(map_, disk_statuses_, state_.executor().GetTime());
+  placer_.RefreshPlans(state_.executor().GetTime());
 }
 
 void ClusterState::SubmitChanges(ClusterMapUpdate changes) {
@@ -111,6 +110,9 @@ void ClusterState::SubmitChanges(ClusterMapUpdate changes) {
   for (const GroupInfo& group : changes.groups) {
     transaction.Put(MakeKey(Table::kGroup, group.id), map_.groups[group.id.value]);
   }
+  for (const PoolInfo& pool : changes.pools) {
+    transaction.Put(MakeKey(Table::kPool, pool.id), map_.pools[pool.id.value]);
+  }
   transaction.Submit();
   // Allocations and moves add groups many times a second.
   if (changes.disks.empty() && changes.groups.size() == map_.groups.size() - group_count)
@@ -119,7 +121,7 @@ void ClusterState::SubmitChanges(ClusterMapUpdate changes) {
 }
 
 void ClusterState::IndexMap() {
-  burst_placement_.reset();
+  burst_placements_.clear();
   group_selector_.IndexGroups(map_);
   is_awaiting_attachment_ = std::ranges::any_of(map_.groups, IsDetached);
   default_segment_size_ = ChooseSegmentSize(map_, LayoutPolicy());
@@ -219,8 +221,8 @@ Result<SegmentLayout> ClusterState::AllocateLayout(JobId job, const Inode& inode
   RecordWriter(job, inode.policy);
   Result<std::vector<StripeTarget>> targets =
       index == 0 && inode.policy.servers.empty()
-          ? ChooseFirstTarget(job, inode.GetId())
-          : ChooseTargets(job, inode.policy, index, inode.attributes.inode, inode.segment_size);
+          ? ChooseFirstTarget(job, inode)
+          : ChooseTargets(job, inode.policy, inode.pools, index, inode.attributes.inode, inode.segment_size);
   if (!targets) return ForwardError(targets);
   return SegmentLayout{.index = index,
                        .stripe_unit = ChooseStripeUnit(inode.policy, index, write_size),
@@ -228,46 +230,47 @@ Result<SegmentLayout> ClusterState::AllocateLayout(JobId job, const Inode& inode
                        .targets = std::move(*targets)};
 }
 
-Result<std::vector<StripeTarget>> ClusterState::ChooseFirstTarget(JobId job, FileId file) {
+Result<std::vector<StripeTarget>> ClusterState::ChooseFirstTarget(JobId job, const Inode& inode) {
+  const uint64_t seed = inode.attributes.inode;
   if (++recent_file_count_ <= kMinBurstFileCount)
-    return ChooseTargets(job, LayoutPolicy(), 0, file.value, kFirstSegmentSize);
-  if (!burst_placement_) {
+    return ChooseTargets(job, LayoutPolicy(), inode.pools, 0, seed, kFirstSegmentSize);
+  auto burst = burst_placements_.find(inode.pools);
+  if (burst == burst_placements_.end()) {
     Result<std::vector<StripeTarget>> targets =
-        ChooseTargets(job, LayoutPolicy(), 1, file.value, default_segment_size_);
+        ChooseTargets(job, LayoutPolicy(), inode.pools, 1, seed, default_segment_size_);
     if (!targets) return targets;
-    burst_placement_.emplace(SegmentLayout{.stripe_unit = kMinStripeUnit, .targets = std::move(*targets)});
+    burst = burst_placements_
+                .emplace(inode.pools,
+                         SegmentLayout{.stripe_unit = kMinStripeUnit, .targets = std::move(*targets)})
+                .first;
   }
-  return std::vector<StripeTarget>{{burst_placement_->GetGroup(file.value * kMinStripeUnit)}};
+  return std::vector<StripeTarget>{{burst->second.GetGroup(seed * kMinStripeUnit)}};
 }
 
 void ClusterState::RecordWriter(JobId job, const LayoutPolicy& policy) {
-  planner_.RecordAllocation(job, policy, state_.executor().GetTime());
-}
-
-PlacementRequest ClusterState::BuildPlacementRequest(JobId job, const LayoutPolicy& policy, uint32_t index,
-                                                     uint64_t seed) {
-  PlacementRequest request{.policy = policy, .segment_index = index, .file_seed = seed, .job = job};
-  if (is_placement_load_aware_) {
-    request.disk_preferences = planner_.GetPreferences(map_, disk_statuses_, state_.executor().GetTime());
-  }
-  return request;
+  placer_.RecordWriter(job, policy, state_.executor().GetTime());
 }
 
 Result<DesiredPlacement> ClusterState::ComputeDesiredPlacement(JobId job, const LayoutPolicy& policy,
-                                                               FileId file) {
+                                                               const PoolPolicy& pools, FileId file) {
   if (is_awaiting_attachment_) return MakeAttachmentError();
-  PlacementRequest request = BuildPlacementRequest(job, {.servers = policy.servers}, /*index=*/1, file.value);
-  request.is_for_move = true;
-  Result<std::vector<WeightedPair>> pairs = PairAllowedDisks(map_, disk_statuses_, request);
+  Result<std::vector<WeightedPair>> pairs = placer_.PlaceInPools(PairAllowedDisks,
+                                                                 {.policy = {.servers = policy.servers},
+                                                                  .segment_index = 1,
+                                                                  .file_seed = file.value,
+                                                                  .job = job,
+                                                                  .is_for_move = true},
+                                                                 pools, state_.executor().GetTime());
   if (!pairs) return ForwardError(pairs);
   return DesiredPlacement(std::move(*pairs));
 }
 
 Result<std::vector<StripeTarget>> ClusterState::ChooseTargets(JobId job, const LayoutPolicy& policy,
-                                                              uint32_t index, uint64_t seed,
-                                                              uint64_t byte_count) {
-  const Result<std::vector<WeightedPair>> pairs =
-      PlaceSegment(map_, disk_statuses_, BuildPlacementRequest(job, policy, index, seed));
+                                                              const PoolPolicy& pools, uint32_t index,
+                                                              uint64_t seed, uint64_t byte_count) {
+  const Result<std::vector<WeightedPair>> pairs = placer_.PlaceInPools(
+      PlaceSegment, {.policy = policy, .segment_index = index, .file_seed = seed, .job = job}, pools,
+      state_.executor().GetTime());
   if (!pairs) return ForwardError(pairs);
   return SelectGroups(*pairs, policy, byte_count);
 }

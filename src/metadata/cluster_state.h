@@ -3,9 +3,9 @@
 
 #include "metadata/group_selector.h"
 #include "metadata/map_update_cache.h"
+#include "metadata/pool_placer.h"
 #include "metadata/transaction.h"
 #include "replication/membership_controller.h"
-#include "scheduler/load_planner.h"
 #include "scheduler/move_planner.h"
 
 namespace fairfs {
@@ -39,7 +39,8 @@ class ClusterState {
   // Tells the load planner that the writes of `job` can be placed under `policy`.
   void RecordWriter(JobId job, const LayoutPolicy& policy);
   // Ignores the stripe count of `policy`.
-  Result<DesiredPlacement> ComputeDesiredPlacement(JobId job, const LayoutPolicy& policy, FileId file);
+  Result<DesiredPlacement> ComputeDesiredPlacement(JobId job, const LayoutPolicy& policy,
+                                                   const PoolPolicy& pools, FileId file);
   // Finds or creates a group for each of `pairs`, which get `byte_count` bytes together.
   Result<std::vector<StripeTarget>> SelectGroups(const std::vector<WeightedPair>& pairs,
                                                  const LayoutPolicy& policy, uint64_t byte_count);
@@ -58,14 +59,12 @@ class ClusterState {
   void RunController();
   void SubmitChanges(ClusterMapUpdate changes);
   void IndexMap();
-  PlacementRequest BuildPlacementRequest(JobId job, const LayoutPolicy& policy, uint32_t index,
-                                         uint64_t seed);
-  Result<std::vector<StripeTarget>> ChooseTargets(JobId job, const LayoutPolicy& policy, uint32_t index,
-                                                  uint64_t seed, uint64_t byte_count);
-  Result<std::vector<StripeTarget>> ChooseFirstTarget(JobId job, FileId file);
+  Result<std::vector<StripeTarget>> ChooseTargets(JobId job, const LayoutPolicy& policy,
+                                                  const PoolPolicy& pools, uint32_t index, uint64_t seed,
+                                                  uint64_t byte_count);
+  Result<std::vector<StripeTarget>> ChooseFirstTarget(JobId job, const Inode& inode);
 
   SpeculativeState& state_;
-  const bool is_placement_load_aware_;
   ClusterMap map_;  // Includes uncommitted changes.
   Epoch first_epoch_;
   ClusterMap committed_map_;
@@ -73,7 +72,7 @@ class ClusterState {
   MembershipController controller_;
   absl::flat_hash_map<uint64_t, DiskContact> contacts_;  // By uuid.
   std::vector<PlacementDisk> disk_statuses_;             // Indexed by disk id.
-  LoadPlanner planner_;
+  PoolPlacer placer_;
 
   // Derived from `map_`.
   GroupSelector group_selector_;
@@ -82,7 +81,7 @@ class ClusterState {
   // Placement takes time in proportion to the disks, so a burst of new files shares one wide placement until
   // the controller runs again.
   size_t recent_file_count_ = 0;
-  std::optional<StripeMap> burst_placement_;
+  std::map<PoolPolicy, StripeMap> burst_placements_;
   Lifetime lifetime_;
 };
 

@@ -105,6 +105,9 @@ Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view val
         disk.restore_stamp = ComputeFloor(now, kVersionsPerSecond);
         return RaiseNumber(disk.modified_version, now, kVersionsPerSecond);
       });
+    case Table::kPool:
+      return UpdateRecord<PoolInfo>(
+          value, [&](PoolInfo& pool) { return RaiseNumber(pool.modified_version, now, kVersionsPerSecond); });
     case Table::kSession:
       // Its client may hold other locks and handles than the metadata has.
       return UpdateRecord<SessionRecord>(value, [&](SessionRecord& session) {

@@ -311,6 +311,7 @@ Result<Inode> CreateChild(Operation& operation, ResolvedPath& path, Inode inode,
   std::optional<std::string> write_behind;
   if (is_regular || inode.IsDirectory()) {
     inode.policy = path.directory.policy;
+    inode.pools = path.directory.pools;
     write_behind = LoadWriteBehindSetting(operation.transaction, path.directory);
   }
   if (write_behind) {

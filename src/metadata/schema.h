@@ -3,6 +3,7 @@
 
 #include "metadata/key_value_store.h"
 #include "protocol/metadata_messages.h"
+#include "protocol/pools.h"
 
 namespace fairfs {
 
@@ -14,6 +15,7 @@ enum class Table : char {
   kJob = 'J',                // name: JobRecord
   kLeaseHolder = 'L',        // client: LeaseHolderRecord
   kPastMembership = 'M',     // the map version that replaced it: MembershipRecord
+  kPool = 'O',               // pool: PoolInfo
   kJobTableHeader = 'V',     // JobTableHeader
   kDeletionWitnesses = 'W',  // group: vector<DiskId>; see deletion_witnesses.h
   kExpiredLocks = 'X',       // file: vector<ExpiredLocksRecord>, the earliest first
@@ -54,7 +56,7 @@ constexpr bool IsScanned(Table table) {
 constexpr bool IsObserved(Table table) {
   return table == Table::kAccount || table == Table::kDisk || table == Table::kGroup ||
          table == Table::kJob || table == Table::kJobTableHeader || table == Table::kDeletion ||
-         table == Table::kTruncation || table == Table::kPastMembership;
+         table == Table::kTruncation || table == Table::kPastMembership || table == Table::kPool;
 }
 
 // The first fields of SegmentLayout.
@@ -145,6 +147,7 @@ struct Inode {
   std::vector<ClientId> appending_clients;
   bool may_have_expired_locks = false;  // In Table::kExpiredLocks.
   std::vector<DetachedAppend> detached_appends;
+  PoolPolicy pools;
 
   void ClearAppendFloor() {
     appending_clients.clear();

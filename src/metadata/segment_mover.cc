@@ -111,12 +111,14 @@ void SegmentMover::HideUnfinishedMove(FileId file, SegmentLayout& layout) const 
   if (move != moves_.end() && move->second.generation == layout.generation) --layout.generation;
 }
 
-const Result<DesiredPlacement>& SegmentMover::GetDesiredPlacement(const LayoutPolicy& policy, JobId job,
+const Result<DesiredPlacement>& SegmentMover::GetDesiredPlacement(const LayoutPolicy& policy,
+                                                                  const PoolPolicy& pools, JobId job,
                                                                   FileId file) {
-  const std::tuple key(policy.servers, job, file);
+  const std::tuple key(policy.servers, pools, job, file);
   if (const auto entry = desired_placements_.find(key); entry != desired_placements_.end())
     return entry->second;
-  return desired_placements_.emplace(key, cluster_.ComputeDesiredPlacement(job, policy, file)).first->second;
+  return desired_placements_.emplace(key, cluster_.ComputeDesiredPlacement(job, policy, pools, file))
+      .first->second;
 }
 
 MoveProblem SegmentMover::BuildProblem(JobId job, const Inode& inode, const SegmentLayout& layout,
@@ -135,7 +137,8 @@ std::optional<MovePlan> SegmentMover::PlanSegmentMove(const MoveProblem& problem
                                                       const SegmentLayout& layout) {
   if (problem.is_narrow) return PlanMove(problem);
   // The file's own pairs are costly to compute, but most of them need no seal.
-  const Result<DesiredPlacement>& own = GetDesiredPlacement(inode.policy, problem.job, inode.GetId());
+  const Result<DesiredPlacement>& own =
+      GetDesiredPlacement(inode.policy, inode.pools, problem.job, inode.GetId());
   return own ? PlanMove(BuildProblem(problem.job, inode, layout, *own)) : std::nullopt;
 }
 
@@ -156,11 +159,11 @@ Result<void> SegmentMover::MoveRefusedWrite(JobId job, const Inode& inode, const
     return member.disk.value < statuses.size() && statuses[member.disk.value].IsFull();
   });
   if (full_member == members.end()) return {};
-  if (const auto& cached = GetDesiredPlacement(inode.policy);
+  if (const auto& cached = GetDesiredPlacement(inode.policy, inode.pools);
       cached && cached->GetShare(full_member->disk) > 0) {
     desired_placements_.clear();  // They predate that report.
   }
-  const Result<DesiredPlacement>& desired = GetDesiredPlacement(inode.policy);
+  const Result<DesiredPlacement>& desired = GetDesiredPlacement(inode.policy, inode.pools);
   if (!desired) return ForwardError(desired);
   MoveProblem problem = BuildProblem(job, inode, layout, *desired);
   std::optional<MovePlan> plan = is_kept ? std::nullopt : PlanSegmentMove(problem, inode, layout);
@@ -189,7 +192,7 @@ std::vector<DiskId> SegmentMover::ChooseDisksToPoll() {
       written_disks.push_back(disk.id);
   }
   if (written_disks.empty()) return {};
-  const Result<DesiredPlacement>& desired = GetDesiredPlacement({});
+  const Result<DesiredPlacement>& desired = GetDesiredPlacement({}, {});
   if (!desired) return {};
 
   std::vector<bool> has_low_share(map.disks.size());
@@ -282,7 +285,7 @@ void SegmentMover::ReviewSegment(const GrowingObject& growing) {
   const std::optional<SegmentLayout> layout = LoadSegment(transaction, inode, key.second);
   if (!layout || inode->writer_count == 0) return;
   state.next_time += layout->targets.size() * kReviewIntervalPerGroup;
-  const Result<DesiredPlacement>& desired = GetDesiredPlacement(inode->policy);
+  const Result<DesiredPlacement>& desired = GetDesiredPlacement(inode->policy, inode->pools);
   if (!desired) return;
   const MoveProblem problem = BuildProblem(growing.job, *inode, *layout, *desired);
   if (IsNearlyComplete(growing, *inode, *layout, problem.group_shares)) return ChargeReview(*layout);

@@ -54,8 +54,8 @@ class SegmentMover {
   };
 
   // Cached until a later poll. The default arguments give the shares of the disks for any job and file.
-  const Result<DesiredPlacement>& GetDesiredPlacement(const LayoutPolicy& policy, JobId job = {},
-                                                      FileId file = {});
+  const Result<DesiredPlacement>& GetDesiredPlacement(const LayoutPolicy& policy, const PoolPolicy& pools,
+                                                      JobId job = {}, FileId file = {});
   MoveProblem BuildProblem(JobId job, const Inode& inode, const SegmentLayout& layout,
                            const DesiredPlacement& desired) const;
   // `problem` is for the result of GetDesiredPlacement.
@@ -82,7 +82,8 @@ class SegmentMover {
   Transport& transport_;
   ClusterState& cluster_;
   MoveObserver on_finished_;
-  std::map<std::tuple<std::vector<ServerId>, JobId, FileId>, Result<DesiredPlacement>> desired_placements_;
+  std::map<std::tuple<std::vector<ServerId>, PoolPolicy, JobId, FileId>, Result<DesiredPlacement>>
+      desired_placements_;
   TimePoint placement_expiry_time_;
   uint64_t placement_map_version_ = 0;
   uint64_t poll_count_ = 0;

@@ -57,7 +57,7 @@ void ClusterMap::CommitChanges(ClusterMapUpdate changes) {
 }
 
 GroupInfo ClusterMap::BuildGroup(GroupId id, DiskId primary, DiskId secondary) const {
-  GroupInfo group{.id = id, .epoch = Epoch{1}};
+  GroupInfo group{.id = id, .epoch = Epoch{1}, .pool = disks.at(primary.value).pool};
   for (const DiskId disk : {primary, secondary}) {
     group.members.push_back(
         {.disk = disk, .incarnation = disks.at(disk.value).incarnation, .is_synced = true});

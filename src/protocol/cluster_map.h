@@ -41,6 +41,7 @@ struct DiskInfo {
   // It has opened an old or damaged image at some time, so a copy on it may lack writes that it had received.
   bool has_lost_records = false;
   PoolId pool;
+  bool is_flash = false;
 
   bool IsPlaceable() const { return is_up && mode == DiskMode::kActive; }
 };
@@ -51,7 +52,7 @@ struct PoolInfo {
 
   PoolId id;
   std::string name;
-  bool is_flash = false;
+  bool is_flash = false;  // Each of its disks is.
   uint64_t modified_version = 0;
   std::optional<CodeTableId> code_table;  // For new bases. Without one, no data migrates to the pool.
 };
@@ -91,6 +92,7 @@ struct GroupInfo {
   std::vector<ServerId> allowed_servers;
   // A merge may have added writes of up to this epoch that a seal did not report, so their units have moved.
   Epoch uncertain_epoch;
+  PoolId pool;  // A member in another pool leaves as soon as a disk of this one can take its copy.
 
   const GroupMember* FindMember(DiskId disk) const;
   bool IsServerAllowed(ServerId server) const;

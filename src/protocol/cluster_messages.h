@@ -73,6 +73,8 @@ struct DiskReport {
   FileSystemIdentity file_system;  // See JoinFileSystemRecord.
   std::vector<FullMember> full_members;  // Of the groups in which this disk is the primary.
   LogMark log_mark;                      // See WitnessLogRecord.
+  std::string pool;                      // From the cluster file. If empty, the leader chooses.
+  bool is_flash = false;
 };
 
 struct HeartbeatReply {

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "common/pool_names.h"
+#include "protocol/pools.h"
 #include "replication/attachment.h"
 #include "replication/group_recovery.h"
 #include "replication/rebalancer.h"
@@ -45,14 +47,16 @@ bool ContainsEpoch(const std::vector<GroupEpoch>& entries, const GroupInfo& grou
 // | The disk of a backfill is about to fill up              | Another replaces it                          |
 // | The same for a move, and no other disk has the space    | The move is cancelled                        |
 // | A member is outside the allowed servers                 | The group moves to one that has space        |
+// | A member is outside the group's pool                    | The same                                     |
 // | A former member is back later, with its old copy        | The group moves back to it                   |
 // | A member has no space for an overwrite                  | The group moves to a disk that has space     |
-// | The same, and no disk can take the group                | Another group leaves that member's disk      |
+// | One of these, and no flash drive can take a flash group | It moves to the capacity pool                |
+// | A member is full, and no disk can take the group        | Another group leaves that member's disk      |
 // | Two members that can stay are synced                    | Any others are removed                       |
 class MapPlanner {
  public:
   MapPlanner(const ClusterMap& map, DiskMonitor& monitor, std::map<GroupId, RepairTimes>& repair_times)
-      : map_(map), monitor_(monitor), repair_times_(repair_times), disks_(map.disks) {}
+      : map_(map), monitor_(monitor), repair_times_(repair_times), disks_(map.disks), pools_(map.pools) {}
 
   ClusterMapUpdate Plan(bool records_sequences, uint64_t& settled_version) {
     for (const DiskMonitor::Registration& registration : monitor_.TakeRegistrations())
@@ -61,7 +65,7 @@ class MapPlanner {
       UpdateDisk(disk);
       if (records_sequences && disk.sequence_floor != monitor_.GetHighestSequence(disk)) RecordReport(disk);
     }
-    ClusterMapUpdate update;
+    ClusterMapUpdate update{.pools = ListChangedPools()};
     if (HaveDisksChanged(settled_version)) settled_version = 0;
     bool is_map_settled = changed_disks_.empty();
     for (const GroupInfo& group : map_.groups) {
@@ -81,7 +85,7 @@ class MapPlanner {
   enum class Survivor : uint8_t { kUnconfirmed, kDamaged, kIntact };
 
   RepairPlacement& GetPlacement() {
-    if (!placement_) placement_.emplace(disks_, map_.groups, monitor_);
+    if (!placement_) placement_.emplace(disks_, map_.groups, monitor_, GetCapacityPool(map_));
     return *placement_;
   }
 
@@ -119,10 +123,30 @@ class MapPlanner {
            });
   }
 
+  std::vector<PoolInfo> ListChangedPools() {
+    if (changed_disks_.empty()) return {};
+    UpdatePoolKinds(disks_, pools_);
+    std::vector<PoolInfo> changed;
+    std::ranges::copy_if(pools_, std::back_inserter(changed), [&](const PoolInfo& pool) {
+      const PoolInfo* known = map_.FindPool(pool.id);
+      return known == nullptr || known->is_flash != pool.is_flash;
+    });
+    return changed;
+  }
+
+  // `known` is null for a new disk. A known disk changes its pool only if the cluster file names another.
+  PoolId ChoosePool(const DiskMonitor::Registration& registration, const DiskInfo* known) {
+    const DiskReport& report = registration.report;
+    if (IsValidPoolName(report.pool)) return FindOrAddPool(report.pool, pools_);
+    FindOrAddPool(kCapacityPoolName, pools_);
+    return known != nullptr ? known->pool : ChooseDefaultPool(disks_, report.is_flash, pools_);
+  }
+
   void RegisterDisk(const DiskMonitor::Registration& registration) {
     const DiskReport& report = registration.report;
     auto disk = std::ranges::find(disks_, report.uuid, &DiskInfo::uuid);
     if (report.replaced_incarnation != (disk == disks_.end() ? 0 : disk->incarnation)) return;
+    const PoolId pool = ChoosePool(registration, disk == disks_.end() ? nullptr : &*disk);
     if (disk == disks_.end()) {
       disk = disks_.insert(disk, {.id = DiskId{static_cast<uint32_t>(disks_.size())}, .uuid = report.uuid});
     } else if (report.has_lost_records || report.opened_sequence < monitor_.GetHighestSequence(*disk)) {
@@ -138,6 +162,8 @@ class MapPlanner {
     }
     disk->server = registration.server;
     disk->slot = report.slot;
+    disk->pool = pool;
+    disk->is_flash = report.is_flash;
     disk->failure_domain = registration.failure_domain;
     disk->address = registration.address;
     disk->capacity_bytes = report.capacity_bytes;
@@ -211,9 +237,18 @@ class MapPlanner {
 
   std::optional<GroupInfo> PlanSettledGroup(const GroupInfo& group) {
     repair_times_.erase(group.id);
+    // As after a cancelled demotion, a restore, or a change of the pool names in the cluster file.
+    if (const PoolId pool = GetDisk(group.members.front()).pool;
+        pool != group.pool && pool == GetDisk(group.members.back()).pool) {
+      GroupInfo next = group;
+      next.pool = pool;
+      return next;
+    }
     const auto old_copy = old_copies_.find(group.id);
-    if (old_copy == old_copies_.end() || group.FindMember(old_copy->second) != nullptr)
+    if (old_copy == old_copies_.end() || group.FindMember(old_copy->second) != nullptr ||
+        disks_[old_copy->second.value].pool != group.pool) {
       return PlanRequiredMove(group);
+    }
     const DiskInfo& disk = disks_[old_copy->second.value];
     // The member that joined last has taken the disk's role.
     const GroupMember& leaving =
@@ -233,11 +268,12 @@ class MapPlanner {
     return std::nullopt;
   }
 
-  // Returns a member that is full, or that is outside the group's allowed servers.
+  // Returns a member that is full, or that is outside the group's pool or allowed servers.
   std::optional<DiskId> FindUnsuitableMember(const GroupInfo& group) const {
     if (const std::optional<DiskId> full = FindFullMember(group)) return full;
     for (const GroupMember& member : group.members) {
-      if (!group.IsServerAllowed(GetDisk(member).server)) return member.disk;
+      if (GetDisk(member).pool != group.pool || !group.IsServerAllowed(GetDisk(member).server))
+        return member.disk;
     }
     return std::nullopt;
   }
@@ -258,7 +294,28 @@ class MapPlanner {
     const std::optional<DiskId> leaving = FindUnsuitableMember(effective);
     if (!leaving) return std::nullopt;
     std::optional<GroupInfo> next = PlanMoveFromDisk(group, *leaving);
-    if (!next && leaving == FindFullMember(group)) full_disks_.insert(*leaving);
+    const bool is_full = leaving == FindFullMember(group);
+    if (!next && (is_full || disks_[leaving->value].pool != group.pool)) next = PlanDemotion(group);
+    if (!next && is_full) full_disks_.insert(*leaving);
+    return next;
+  }
+
+  // Moves each copy of a settled flash group that is not in the capacity pool there.
+  std::optional<GroupInfo> PlanDemotion(const GroupInfo& group) {
+    GroupInfo next = group;
+    next.pool = GetCapacityPool(map_);
+    if (!IsFlashPool(map_, group.pool) || IsFlashPool(map_, next.pool)) return std::nullopt;
+    std::vector<GroupMember> kept = group.members;
+    std::erase_if(kept, [&](const GroupMember& member) { return GetDisk(member).pool != next.pool; });
+    for (const GroupMember& member : group.members) {
+      if (GetDisk(member).pool == next.pool) continue;
+      const std::optional<DiskId> target = GetPlacement().ChooseAllowedTarget(UnpinIfDrained(next), kept);
+      if (!target) return std::nullopt;
+      StartMove(next, member.disk, disks_[target->value]);
+      kept.push_back(next.members.back());
+    }
+    next.epoch.value = group.epoch.value + 1;
+    spdlog::info("group {} moves to pool {}", group.id, GetPoolName(map_, next.pool));
     return next;
   }
 
@@ -557,6 +614,7 @@ class MapPlanner {
   DiskMonitor& monitor_;
   std::map<GroupId, RepairTimes>& repair_times_;
   std::vector<DiskInfo> disks_;
+  std::vector<PoolInfo> pools_;
   std::vector<bool> is_disk_used_;
   std::map<GroupId, DiskId> old_copies_;      // On disks that have just returned.
   std::optional<RepairPlacement> placement_;  // Built on demand, once `disks_` is final.

@@ -101,7 +101,7 @@ std::vector<ChangeGroupRequest> PlanMoves(const ClusterMap& map, const std::vect
     fills.pop_back();
     for (auto destination = fills.begin();
          destination != fills.end() && source.fraction - destination->fraction > tolerance; ++destination) {
-      if (destination->disk->is_slow) continue;
+      if (destination->disk->is_slow || destination->disk->pool != source.disk->pool) continue;
       const GroupInfo* group =
           ChooseGroup(map, group_bytes, source, *destination, moving_groups, has_drained_list);
       if (group == nullptr) continue;

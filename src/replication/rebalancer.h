@@ -15,8 +15,8 @@ bool IsMovable(const ClusterMap& map, const GroupInfo& group);
 // Starts the next epoch, in which `replacement` joins. `member` leaves once that is synced.
 void StartMove(GroupInfo& group, DiskId member, const DiskInfo& replacement);
 
-// Returns moves that each bring two disks closer together, with no disk in more than one. Disks whose used
-// fractions differ by less than `tolerance` are left alone. `group_bytes` is indexed by group id.
+// Returns moves that each bring two disks of one pool closer together, with no disk in more than one. Disks
+// whose used fractions differ by less than `tolerance` are left alone. `group_bytes` is indexed by group id.
 std::vector<ChangeGroupRequest> PlanMoves(const ClusterMap& map, const std::vector<uint64_t>& group_bytes,
                                           double tolerance, PinnedGroups pinned_groups = PinnedGroups::kMove);
 

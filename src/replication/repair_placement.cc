@@ -23,8 +23,8 @@ std::pair<uint32_t, uint32_t> GetSlotKey(const DiskInfo& disk) { return {disk.se
 }  // namespace
 
 RepairPlacement::RepairPlacement(std::span<const DiskInfo> disks, std::span<const GroupInfo> groups,
-                                 const DiskMonitor& monitor)
-    : disks_(disks), monitor_(monitor) {
+                                 const DiskMonitor& monitor, PoolId capacity_pool)
+    : disks_(disks), monitor_(monitor), capacity_pool_(capacity_pool) {
   for (const DiskInfo& disk : disks) {
     states_.push_back({.spare_bytes = static_cast<int64_t>(monitor.GetFreeBytes(disk))});
     if (!disk.IsPlaceable() || !monitor.IsConfirmedAfter(disk, {})) continue;
@@ -56,7 +56,8 @@ std::optional<DiskId> RepairPlacement::ChooseAllowedTarget(const GroupInfo& grou
                                                            const std::vector<GroupMember>& kept) {
   if (group.is_pinned && group.allowed_servers.empty()) return std::nullopt;
   const std::optional<Candidate> best = FindBestCandidate(group, kept, candidates_);
-  if (!best || best->fit != Fit::kLeavesHeadroom || !group.IsServerAllowed(disks_[best->disk.value].server))
+  if (!best || best->fit != Fit::kLeavesHeadroom || disks_[best->disk.value].pool != group.pool ||
+      !group.IsServerAllowed(disks_[best->disk.value].server))
     return std::nullopt;
   AddCopy(best->disk, best->missing_bytes);
   return best->disk;
@@ -151,7 +152,7 @@ std::optional<RepairPlacement::Candidate> RepairPlacement::FindBestCandidate(
   const int64_t group_bytes = GetGroupBytes(group);
   const std::vector<DiskId> holders = ListHolders(group);
   std::optional<Candidate> best;
-  std::tuple<bool, bool, Fit, bool, bool, int64_t, double> best_score;
+  std::tuple<bool, bool, bool, Fit, bool, bool, bool, int64_t, double> best_score;
   for (const DiskId id : candidates) {
     const DiskInfo& disk = disks_[id.value];
     const DiskState& state = states_[disk.id.value];
@@ -175,10 +176,11 @@ std::optional<RepairPlacement::Candidate> RepairPlacement::FindBestCandidate(
     candidate.is_returned &= candidate.fit != Fit::kNone;
     candidate.is_successor &= state.work_bytes < kMaxSuccessorWorkBytes;
     // The busiest disk sets the duration of a repair, so the work counts before the space.
-    const std::tuple score(candidate.is_returned,
-                           candidate.fit != Fit::kNone && group.IsServerAllowed(disk.server), candidate.fit,
-                           !disk.is_slow, candidate.is_successor,
-                           candidate.fit == Fit::kLeavesHeadroom ? -state.work_bytes : 0, spare_fraction);
+    const std::tuple score(
+        candidate.is_returned, candidate.fit != Fit::kNone && group.IsServerAllowed(disk.server),
+        candidate.fit != Fit::kNone && (disk.pool == group.pool || disk.pool == capacity_pool_),
+        candidate.fit, disk.pool == group.pool, !disk.is_slow, candidate.is_successor,
+        candidate.fit == Fit::kLeavesHeadroom ? -state.work_bytes : 0, spare_fraction);
     if (!best || score > best_score) std::tie(best, best_score) = std::pair(candidate, score);
   }
   return best;

@@ -10,12 +10,12 @@ namespace fairfs {
 class RepairPlacement {
  public:
   RepairPlacement(std::span<const DiskInfo> disks, std::span<const GroupInfo> groups,
-                  const DiskMonitor& monitor);
+                  const DiskMonitor& monitor, PoolId capacity_pool);
 
   // Returns a disk in none of the failure domains of `kept`, even if none has the space if writes need
-  // a second member. Prefers the group's allowed servers.
+  // a second member. Prefers the group's allowed servers, then its pool, then `capacity_pool`.
   std::optional<DiskId> ChooseTarget(const GroupInfo& group, const std::vector<GroupMember>& kept);
-  // As ChooseTarget, but returns only a disk of an allowed server that keeps its headroom.
+  // As ChooseTarget, but returns only a disk of the group's pool and allowed servers that keeps its headroom.
   std::optional<DiskId> ChooseAllowedTarget(const GroupInfo& group, const std::vector<GroupMember>& kept);
   // Returns the failed member if it is back, or its successor if `target` is deferred.
   std::optional<DiskId> ChooseReturnedDisk(const GroupInfo& group, const std::vector<GroupMember>& kept,
@@ -58,6 +58,7 @@ class RepairPlacement {
 
   const std::span<const DiskInfo> disks_;
   const DiskMonitor& monitor_;
+  const PoolId capacity_pool_;
   std::vector<DiskState> states_;
   std::vector<DiskId> candidates_;  // The disks that can join a group, sorted.
   absl::flat_hash_map<std::pair<uint32_t, uint32_t>, DiskId> candidates_by_slot_;  // By server and slot.

@@ -16,6 +16,8 @@ constexpr size_t kMinPeerCount = 3;
 constexpr double kSlowRatio = 2.5;
 constexpr double kRecoveredRatio = 1.75;
 
+using DiskClass = std::pair<PoolId, uint64_t>;  // With the capacity.
+
 // In seconds, or zero if unknown: the transfer of 1 MiB, a seek, and the age of the oldest operation.
 using Costs = std::array<double, 3>;
 // A smaller excess over the median is noise: on flash, the learned costs are mostly CPU time.
@@ -59,23 +61,27 @@ void SlowDiskDetector::PlanChanges(const ClusterMap& map, ReportFinder find_repo
   comparison_time_ = now;
   std::vector<const DiskInfo*> disks;
   std::vector<Costs> costs;
-  std::map<uint64_t, std::vector<Costs>> costs_by_capacity;
+  std::map<PoolId, std::vector<Costs>> costs_by_pool;
+  std::map<DiskClass, std::vector<Costs>> costs_by_class;
   for (const DiskInfo& disk : map.disks) {
     const DiskReport* report = disk.is_up ? find_report(disk) : nullptr;
     if (report == nullptr) continue;
     disks.push_back(&disk);
-    costs_by_capacity[disk.capacity_bytes].push_back(costs.emplace_back(GetCosts(*report)));
+    costs_by_pool[disk.pool].push_back(costs.emplace_back(GetCosts(*report)));
+    costs_by_class[{disk.pool, disk.capacity_bytes}].push_back(costs.back());
   }
-  const Costs cluster_medians = ComputeMedians(costs);
-  std::map<uint64_t, Costs> medians;
-  for (const auto& [capacity, peers] : costs_by_capacity) {
-    medians[capacity] = peers.size() < kMinPeerCount ? cluster_medians : ComputeMedians(peers);
+  std::map<PoolId, Costs> pool_medians;
+  for (const auto& [pool, peers] : costs_by_pool) pool_medians[pool] = ComputeMedians(peers);
+  std::map<DiskClass, Costs> medians;
+  for (const auto& [disk_class, peers] : costs_by_class) {
+    medians[disk_class] =
+        peers.size() < kMinPeerCount ? pool_medians[disk_class.first] : ComputeMedians(peers);
   }
 
   const std::map<DiskId, TimePoint> earlier_times = std::exchange(disagreement_times_, {});
   for (size_t index = 0; index < disks.size(); ++index) {
     const DiskInfo& disk = *disks[index];
-    const bool is_slow = ExceedsMedians(costs[index], medians[disk.capacity_bytes],
+    const bool is_slow = ExceedsMedians(costs[index], medians[{disk.pool, disk.capacity_bytes}],
                                         disk.is_slow ? kRecoveredRatio : kSlowRatio);
     if (is_slow == disk.is_slow) continue;
     const auto earlier = earlier_times.find(disk.id);

@@ -137,14 +137,17 @@ bool CanPairInternally(const Block& block) {
 
 }  // namespace
 
-std::vector<PairingDisk> ListDisksByBlock(const ClusterMap& map) {
+std::vector<PairingDisk> ListDisksByBlock(const ClusterMap& map, std::span<const PoolId> pools) {
+  const auto is_listed = [&](const DiskInfo& disk) {
+    return disk.mode != DiskMode::kRemoved && IsInPools(disk, pools);
+  };
   struct Domain {
     uint32_t index = 0;
     std::vector<ServerId> servers;  // Sorted.
   };
   absl::flat_hash_map<std::string_view, Domain> domains;
   for (const DiskInfo& disk : map.disks) {
-    if (disk.mode == DiskMode::kRemoved) continue;
+    if (!is_listed(disk)) continue;
     const Domain new_domain{.index = static_cast<uint32_t>(domains.size())};
     std::vector<ServerId>& servers =
         domains.try_emplace(disk.failure_domain, new_domain).first->second.servers;
@@ -155,7 +158,7 @@ std::vector<PairingDisk> ListDisksByBlock(const ClusterMap& map) {
   using Key = std::tuple<uint32_t, double, ServerId, DiskId>;
   std::vector<std::pair<Key, uint32_t>> entries;
   for (const DiskInfo& disk : map.disks) {
-    if (disk.mode == DiskMode::kRemoved) continue;
+    if (!is_listed(disk)) continue;
     const auto& [index, servers] = domains[disk.failure_domain];
     const double position =
         (std::ranges::lower_bound(servers, disk.server) - servers.begin() + 0.5) / servers.size();

@@ -16,11 +16,11 @@ struct PairingDisk {
   uint32_t block_size = 0;
 };
 
-// Returns the disks that are not removed, divided into blocks of about 64 that span as many failure
-// domains as possible, in order of block. Disks pair inside their block, which bounds the number of groups,
-// and lets half of them restore a disk in parallel.
-// The result depends on server, slot and domain only, so it survives failures and disk replacements.
-std::vector<PairingDisk> ListDisksByBlock(const ClusterMap& map);
+// Returns the disks of `pools` (all if empty) that are not removed, divided into blocks of about 64 that span
+// as many failure domains as possible, in order of block. Disks pair inside their block, which bounds the
+// number of groups, and lets half of them restore a disk in parallel. The result depends on server, slot and
+// domain only, so it survives failures and disk replacements.
+std::vector<PairingDisk> ListDisksByBlock(const ClusterMap& map, std::span<const PoolId> pools = {});
 
 // Returns pairs in different failure domains that load each of `disks` in proportion to its weight, as far as
 // the domains allow. A disk has one partner wherever weights are nearly equal; `seed` chooses among those,

@@ -188,7 +188,7 @@ std::span<const double> LoadPlanner::GetPreferences(const ClusterMap& map,
   for (const DiskInfo& disk : map.disks) {
     const PlacementDisk& status =
         disk.id.value < statuses.size() ? statuses[disk.id.value] : unreported_status;
-    if (!disk.IsPlaceable() || status.IsFull()) continue;
+    if (disk.pool != pool_ || !disk.IsPlaceable() || status.IsFull()) continue;
     input.ids.push_back(disk.id);
     input.servers.push_back(disk.server);
     input.loads.push_back(CopyBusiestJobs(status.load, max_job_count));

@@ -14,7 +14,8 @@ namespace fairfs {
 class LoadPlanner {
  public:
   // With `uses_thread`, plans are computed in the background, and the caller only copies their input.
-  explicit LoadPlanner(bool uses_thread = false) : uses_thread_(uses_thread) {}
+  // The plan covers the disks of `pool`.
+  explicit LoadPlanner(bool uses_thread = false, PoolId pool = {}) : uses_thread_(uses_thread), pool_(pool) {}
 
   bool uses_thread() const { return uses_thread_; }
   // Records that `job` allocates segments under `policy`, so its writes can be moved among those servers.
@@ -42,6 +43,7 @@ class LoadPlanner {
   float SmoothRate(DiskId disk, float bytes_per_s, double decay);
 
   const bool uses_thread_;
+  const PoolId pool_;
   absl::btree_map<JobId, Writer> writers_;
   std::vector<float> mean_rates_;  // By disk id; zero if unknown.
   Plan plan_;

@@ -49,20 +49,25 @@ bool HasTwoDomains(const ClusterMap& map, const LayoutPolicy& policy, Predicate 
 }
 
 tl::unexpected<Error> ExplainFailure(const ClusterMap& map, std::span<const PlacementDisk> statuses,
-                                     const LayoutPolicy& policy) {
-  if (HasTwoDomains(map, policy, [&](const DiskInfo& disk) {
+                                     const PlacementRequest& request) {
+  const LayoutPolicy& policy = request.policy;
+  const auto has_two_domains = [&](auto predicate) {
+    return HasTwoDomains(
+        map, policy, [&](const DiskInfo& disk) { return IsInPools(disk, request.pools) && predicate(disk); });
+  };
+  if (has_two_domains([&](const DiskInfo& disk) {
         return disk.IsPlaceable() &&
                (disk.id.value >= statuses.size() || !statuses[disk.id.value].IsFullOfData());
       })) {
     return MakeError(ErrorCode::kUnavailable, "the free space is kept for partly written stripe units");
   }
-  const bool has_space_offline = HasTwoDomains(map, policy, [&](const DiskInfo& disk) {
+  const bool has_space_offline = has_two_domains([&](const DiskInfo& disk) {
     const bool has_report = disk.id.value < statuses.size() && statuses[disk.id.value].free_bytes;
     return disk.mode == DiskMode::kActive && (has_report ? !statuses[disk.id.value].IsFullOfData()
                                                          : disk.recorded_free_bytes >= kFirstSegmentSize);
   });
   if (has_space_offline) return MakeError(ErrorCode::kUnavailable, "the disks that have free space are down");
-  if (HasTwoDomains(map, policy, [](const DiskInfo& disk) { return disk.IsPlaceable(); })) {
+  if (has_two_domains([](const DiskInfo& disk) { return disk.IsPlaceable(); })) {
     return MakeError(ErrorCode::kNoSpace, "fewer than two failure domains have a disk with free space");
   }
   // A server that has not registered may never do so, so nothing waits for it.
@@ -149,7 +154,7 @@ Result<std::vector<WeightedPair>> PairAllowedDisks(const ClusterMap& map,
   std::vector<double> preferences;
   std::vector<double> free_bytes;
   bool is_space_scarce = false;
-  for (const PairingDisk& disk : ListDisksByBlock(map)) {
+  for (const PairingDisk& disk : ListDisksByBlock(map, request.pools)) {
     const DiskInfo& info = map.disks[disk.id.value];
     const PlacementDisk& status =
         disk.id.value < statuses.size() ? statuses[disk.id.value] : unreported_status;
@@ -182,7 +187,7 @@ Result<std::vector<WeightedPair>> PairAllowedDisks(const ClusterMap& map,
     for (PairingDisk& disk : disks) disk.weight = kNominalDiskWeight;
     pairs = PairDisks(disks, seed);
   }
-  if (pairs.empty()) return ExplainFailure(map, statuses, request.policy);
+  if (pairs.empty()) return ExplainFailure(map, statuses, request);
   return pairs;
 }
 

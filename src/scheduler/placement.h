@@ -1,6 +1,7 @@
 // Chooses the disks of a segment. Pure functions; docs/fairness.md describes the algorithm.
 #pragma once
 
+#include <algorithm>
 #include <span>
 
 #include "common/result.h"
@@ -31,7 +32,13 @@ struct PlacementRequest {
   JobId job;                                 // Disks on which its writes have stalled get less.
   // The result must stay right for long, so a stall counts only on a disk whose weight is low anyway.
   bool is_for_move = false;
+  std::vector<PoolId> pools;  // The disks must be in these. If empty, all are allowed.
 };
+
+// An empty list stands for all pools.
+inline bool IsInPools(const DiskInfo& disk, std::span<const PoolId> pools) {
+  return pools.empty() || std::ranges::find(pools, disk.pool) != pools.end();
+}
 
 // The caller finds or creates a group with these two members.
 struct WeightedPair {

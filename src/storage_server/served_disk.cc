@@ -14,11 +14,11 @@ ServedDisk::ServedDisk(Executor& executor, Transport& transport, LeaderClient& l
       transport_(transport),
       leader_(leader),
       map_(map),
-      disk_(disk),
+      disk_(std::move(disk)),
       on_slowdown_(std::move(on_slowdown)),
       start_time_(executor.GetTime()),
       incarnation_(executor.GenerateRandom() | 1),
-      device_(executor, *disk.device),
+      device_(executor, *disk_.device),
       queue_(executor, options.scheduler),
       admission_(executor, queue_) {
   Store::Open(executor, device_, options.store,
@@ -132,7 +132,9 @@ std::optional<DiskReport> ServedDisk::BuildReport() {
                     .failure = failure_ ? failure_->message : "",
                     .capacity_bytes = usage.capacity_bytes,
                     .free_bytes = usage.free_bytes,
-                    .load = queue_.GetLoad()};
+                    .load = queue_.GetLoad(),
+                    .pool = disk_.pool,
+                    .is_flash = disk_.is_flash};
   // The queue learns of a new rate only with its next request.
   float& rate = report.load.streaming_bytes_per_s;
   if (rate > 0) rate = static_cast<float>(engine_->pipeline().GetTransferBytes(1s));

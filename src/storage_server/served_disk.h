@@ -17,6 +17,8 @@ namespace fairfs {
 struct ShardDisk {
   uint32_t slot = 0;  // The index in the server's list of disks.
   BlockDevice* device = nullptr;
+  std::string pool;  // See DiskReport.
+  bool is_flash = false;
 };
 
 struct DiskOptions {

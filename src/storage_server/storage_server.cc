@@ -5,6 +5,7 @@
 #include <deque>
 #include <thread>
 
+#include "disk/disk_kind.h"
 #include "rpc/stop_signals.h"
 #include "security/process_identity.h"
 #include "storage_server/disk_opener.h"
@@ -72,7 +73,9 @@ class StorageServer {
     std::deque<DiskOpener> openers;
     for (uint32_t slot = index; slot < server_.disks.size(); slot += server_.shard_count) {
       const auto on_opened = [&, slot](std::unique_ptr<BlockDevice> device) {
-        WatchOpening(loop, shard.AddDisk({slot, devices.emplace_back(std::move(device)).get()}));
+        const DiskConfig& disk = server_.disks[slot];
+        WatchOpening(loop, shard.AddDisk({slot, devices.emplace_back(std::move(device)).get(), disk.pool,
+                                          IsFlashDisk(disk)}));
       };
       const auto on_failure = [&, slot](const Error& error, bool is_final) {
         shard.SetOpenFailure(slot, error.message);

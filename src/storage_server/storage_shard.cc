@@ -112,8 +112,8 @@ StorageShard::StorageShard(Executor& executor, Transport& transport, ShardOption
 ServedDisk& StorageShard::AddDisk(ShardDisk disk) {
   open_failures_.erase(disk.slot);
   // Each millisecond until the leader moves writes off a slow disk adds several to its queue.
-  disks_.push_back(std::make_unique<ServedDisk>(executor_, transport_, leader_, map(), disk, options_.disk,
-                                                [this] { heartbeats_.SendHeartbeat(); }));
+  disks_.push_back(std::make_unique<ServedDisk>(executor_, transport_, leader_, map(), std::move(disk),
+                                                options_.disk, [this] { heartbeats_.SendHeartbeat(); }));
   counters_.AddQueue(disks_.back()->queue());
   return *disks_.back();
 }

@@ -34,7 +34,7 @@ TEST(FormatPinsTest, MetadataFormatIsUnchanged) {
   pins.AddTypes<Table, AccountSettings, DiskInfo, GroupInfo, JobRecord, LeaseHolderRecord, JobTableHeader,
                 AppendRecord, BackupObjectRecord, Counters, DeletionRecord, HandleRecord, Inode, HeldLock,
                 ExpiredLocksRecord, SessionRecord, QuotaRecord, ReplyRecord, SegmentLayout, TruncationRecord,
-                MembershipRecord>();
+                MembershipRecord, PoolInfo>();
   pins.AddTypes<AppliedPosition, LogHead, LogEntryKind, StoredEntry, WitnessRecord, BackupFrameHeader>();
   pins.AddTypes<CodeSetTable, SegmentBases, AttemptRecord>();
   pins.AddBytes("value of a directory entry", Encode(FileId{0x0102}));

@@ -44,8 +44,10 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterOptions& options)
       admin_transport_(network_.CreateTransport(admin_executor_, "admin", {.is_server = true})),
       leader_client_(*admin_transport_, context_.metadata_addresses) {
   for (uint32_t index = 0; index < options.storage_host_count; ++index) {
-    hosts_.push_back(&storage_hosts_.emplace_back(context_, ServerId{index}, options.disks_per_host,
-                                                  options.disk, options.store));
+    std::vector<SimulatedDiskOptions> disks(options.disks_per_host, options.disk);
+    for (uint32_t drive = 0; drive < options.flash_per_host && index < options.flash_host_count; ++drive)
+      disks.emplace_back(options.flash).is_flash = true;
+    hosts_.push_back(&storage_hosts_.emplace_back(context_, ServerId{index}, disks, options.store));
   }
   for (uint32_t index = 0; index < options.metadata_host_count; ++index) {
     hosts_.push_back(&metadata_hosts_.emplace_back(context_, index, log_state_));

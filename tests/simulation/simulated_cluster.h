@@ -19,7 +19,10 @@ struct ClusterOptions {
   StoreOptions store;
   // WaitUntilSettled acts as an administrator, for groups that wait only for disks that no host has any more.
   bool accepts_loss_of_destroyed_disks = false;
-  bool checks_durability = true;  // That needs the data of all writes to come from the history.
+  bool checks_durability = true;           // That needs the data of all writes to come from the history.
+  uint32_t flash_per_host = 0;             // In the slots after the other disks. They form the pool "flash".
+  uint32_t flash_host_count = UINT32_MAX;  // Only the first hosts have flash.
+  SimulatedDiskOptions flash{.max_latency = 100us};
 };
 
 // The methods that wait advance virtual time, so they must not be called from a task.

@@ -67,7 +67,8 @@ std::shared_ptr<BlockDevice> SimulatedDisk::OpenDevice(Executor& executor,
   if (std::exchange(has_failed_, false)) LosePower(executor.GenerateRandom(), PowerLossMode::kRandom);
   auto device = std::make_shared<ObservedDevice>(*this, executor, std::move(get_true_time));
   if (!options_.is_modelled) return device;
-  const auto model = std::make_shared<ModelledDevice>(executor, std::move(device));
+  const auto model = std::make_shared<ModelledDevice>(
+      executor, std::move(device), options_.is_flash ? BuildDiskModel(kReferenceFlashModel) : DiskModel());
   model_ = model;
   return model;
 }

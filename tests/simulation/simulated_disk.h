@@ -14,6 +14,7 @@ struct SimulatedDiskOptions {
   Duration max_latency = 2ms;    // Operations complete out of order within this time.
   bool is_modelled = false;      // Adds the service times of the reference disk.
   bool ignores_flushes = false;  // A planted bug: its server acknowledges writes that are not durable.
+  bool is_flash = false;         // As its server reports. If it is modelled, it is the reference flash drive.
 };
 
 class SimulatedDisk {
@@ -24,6 +25,7 @@ class SimulatedDisk {
   // At most one device may be open at a time.
   std::shared_ptr<BlockDevice> OpenDevice(Executor& executor, std::function<TimePoint()> get_true_time);
 
+  bool is_flash() const { return options_.is_flash; }
   MemoryImage& image() { return *image_; }
 
   // Fails the next operation of this kind. Opening a device cancels a failure that has not happened.

@@ -43,10 +43,10 @@ struct StorageHost::Components {
   std::optional<StorageShard> shard;
 };
 
-StorageHost::StorageHost(SimulationContext& context, ServerId id, uint32_t disk_count,
-                         const SimulatedDiskOptions& disk_options, const StoreOptions& store_options)
+StorageHost::StorageHost(SimulationContext& context, ServerId id,
+                         const std::vector<SimulatedDiskOptions>& disks, const StoreOptions& store_options)
     : SimulatedHost(context, fmt::format("storage{}", id)), id_(id), store_options_(store_options) {
-  for (uint32_t slot = 0; slot < disk_count; ++slot) disks_.emplace_back(disk_options);
+  for (const SimulatedDiskOptions& disk : disks) disks_.emplace_back(disk);
 }
 
 StorageHost::~StorageHost() { Kill(); }
@@ -57,7 +57,9 @@ void StorageHost::StartComponents() {
   for (SimulatedDisk& disk : disks_) {
     components_->devices.push_back(
         disk.OpenDevice(executor(), [this] { return context().scheduler.GetTime(); }));
-    shard_disks.push_back({static_cast<uint32_t>(shard_disks.size()), components_->devices.back().get()});
+    shard_disks.push_back({.slot = static_cast<uint32_t>(shard_disks.size()),
+                           .device = components_->devices.back().get(),
+                           .is_flash = disk.is_flash()});
   }
   ShardOptions options;
   options.server = id_;

@@ -57,8 +57,8 @@ class SimulatedHost {
 // Runs one storage shard with all of the host's disks.
 class StorageHost final : public SimulatedHost {
  public:
-  StorageHost(SimulationContext& context, ServerId id, uint32_t disk_count,
-              const SimulatedDiskOptions& disk_options, const StoreOptions& store_options);
+  StorageHost(SimulationContext& context, ServerId id, const std::vector<SimulatedDiskOptions>& disks,
+              const StoreOptions& store_options);
   ~StorageHost() override;
 
   std::deque<SimulatedDisk>& disks() { return disks_; }
