@@ -47,7 +47,15 @@ struct CodeSetSelection {
   friend bool operator==(const CodeSetSelection&, const CodeSetSelection&) = default;
 };
 
-// Only `end` changes after the attempt is logged.
+// The leader has let clients write to a base's range from `begin` on since its map had `map_version`.
+struct BaseReopening {
+  uint64_t begin = 0;
+  uint64_t map_version = 0;
+
+  friend bool operator==(const BaseReopening&, const BaseReopening&) = default;
+};
+
+// Only `end` and the last two fields change after the attempt is logged.
 struct BaseRecord {
   static constexpr size_t kRequiredFieldCount = 8;
 
@@ -60,6 +68,11 @@ struct BaseRecord {
   ErasureCode code;
   uint32_t cell_size = 0;  // The consecutive bytes on one disk; a multiple of kCellAlignment.
   CodeSetSelection sets;   // Has no sets if there is no data, and otherwise at most one for each stripe.
+
+  // The rest is for protocol/retirement.h.
+  uint64_t map_version = 0;  // Of the leader's map, when the attempt was logged.
+  uint64_t retired_end = 0;  // The evictions have left no data in [range.begin, retired_end) in any group.
+  std::vector<BaseReopening> reopenings;  // In decreasing order of `begin`.
 
   friend bool operator==(const BaseRecord&, const BaseRecord&) = default;
 };

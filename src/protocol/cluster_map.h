@@ -93,6 +93,9 @@ struct GroupInfo {
   // A merge may have added writes of up to this epoch that a seal did not report, so their units have moved.
   Epoch uncertain_epoch;
   PoolId pool;  // A member in another pool leaves as soon as a disk of this one can take its copy.
+  // Unless zero, the loss of every full copy was accepted just after this version of the map. The objects may
+  // lack earlier writes and eviction records, so layouts of this version or an earlier one are refused.
+  uint64_t lost_version = 0;
 
   const GroupMember* FindMember(DiskId disk) const;
   bool IsServerAllowed(ServerId server) const;

@@ -35,6 +35,8 @@ inline constexpr size_t kMaxEvictionsPerRequest = 32;
 
 struct EvictExtentsReply {
   std::vector<uint32_t> failed_indexes;  // Into the request's `objects`.
+  // For each of those: the offset of the first data that remains in the record's range, or the range's end.
+  std::vector<uint64_t> retired_ends;
 };
 
 // Stores eviction records on every member of one group, each independently of the others. Idempotent. `disk`

@@ -53,7 +53,7 @@ struct LayoutMove {
   std::vector<StripeTarget> targets;   // May include sealed groups.
 };
 
-// From allocation until a truncation removes the whole segment, only the last three fields change.
+// From allocation until a truncation removes the whole segment, only the last four fields change.
 struct SegmentLayout {
   static constexpr size_t kRequiredFieldCount = 4;
 
@@ -65,6 +65,7 @@ struct SegmentLayout {
   uint64_t generation = 0;
   std::vector<LayoutMove> moves;  // In order of generation.
   SegmentBases bases;             // Hold the bytes that the groups do not have.
+  uint64_t map_version = 0;       // Of the leader's map, when it gave this copy to a client. Not stored.
 };
 
 // The generations in [begin, end), which changes that a restore has undone may have given a file.

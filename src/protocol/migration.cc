@@ -13,7 +13,7 @@ auto FindFirstEndingAfter(Records& records, uint64_t file_offset) {
 }
 
 template <typename T>
-const T* FindContaining(const std::vector<T>& records, uint64_t file_offset) {
+const T* FindContaining(std::span<const T> records, uint64_t file_offset) {
   const auto record = FindFirstEndingAfter(records, file_offset);
   return record != records.end() && record->range.begin <= file_offset ? &*record : nullptr;
 }
@@ -58,7 +58,7 @@ Result<void> ValidateSegmentBases(const SegmentBases& segment) {
 }
 
 const BaseRecord* FindBase(const SegmentBases& segment, uint64_t file_offset) {
-  return FindContaining(segment.bases, file_offset);
+  return FindContaining(std::span(segment.bases), file_offset);
 }
 
 BaseId GetKnownBase(const SegmentBases& segment, uint64_t file_offset) {
@@ -165,7 +165,7 @@ void MergeEviction(std::vector<EvictionRecord>& records, const EvictionRecord& a
   records = std::move(merged);
 }
 
-const EvictionRecord* FindEviction(const std::vector<EvictionRecord>& records, uint64_t file_offset) {
+const EvictionRecord* FindEviction(std::span<const EvictionRecord> records, uint64_t file_offset) {
   return FindContaining(records, file_offset);
 }
 

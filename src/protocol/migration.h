@@ -2,6 +2,8 @@
 // journal/chunk-formats.md.
 #pragma once
 
+#include <span>
+
 #include "protocol/layout.h"
 
 namespace fairfs {
@@ -82,6 +84,6 @@ EvictionRecord BuildEviction(const AttemptRecord& attempt, const ObjectSnapshot&
 // version, so additions commute and are idempotent, as catch-up and merges require.
 void MergeEviction(std::vector<EvictionRecord>& records, const EvictionRecord& added);
 // Returns the one of the sorted, disjoint `records` that contains `file_offset`, or nullptr.
-const EvictionRecord* FindEviction(const std::vector<EvictionRecord>& records, uint64_t file_offset);
+const EvictionRecord* FindEviction(std::span<const EvictionRecord> records, uint64_t file_offset);
 
 }  // namespace fairfs

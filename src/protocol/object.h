@@ -40,6 +40,9 @@ struct Version {
   friend auto operator<=>(const Version&, const Version&) = default;
 };
 
+// See replication/lost_page.h. A hole with such a version may stand for a range that had no extent.
+constexpr bool IsLostPageVersion(Version version) { return version.sequence >> 63 != 0; }
+
 // Identifies a write across retries.
 struct RequestId {
   ClientId client;

@@ -27,8 +27,10 @@ struct ObjectTarget {
   // The client cannot reach `disk`, and sends the request to another member's shard, which forwards it.
   bool is_relayed = false;
   // GetKnownBase at the request's offset. An object that has evicted that range to a higher base refuses a
-  // read or a conditional write with kStaleGeneration.
+  // write, or a read of bytes that it does not store, with kStaleGeneration.
   BaseId known_base;
+  // SegmentLayout::map_version, unless the request does not depend on the bases. See GroupInfo::lost_version.
+  uint64_t layout_version = UINT64_MAX;
 };
 
 // A writer's statement that it has no write in flight below `size`. If it writes sequentially, it will not

@@ -7,6 +7,7 @@
 
 #include "common/concurrent_loop.h"
 #include "replication/copy_source.h"
+#include "replication/eviction_checks.h"
 #include "replication/extent_diff.h"
 #include "replication/fetch.h"
 #include "replication/group_recovery.h"
@@ -309,10 +310,18 @@ class CatchUp {
     const std::optional<Version>& lost_version = merge.lost_version;
     if (is_backfill_) GetHistory().RecordAddition(GetStore().FindObject(object));
     for (uint64_t offset = 0; offset < kMaxFileSize;) {
+      // The source stores a live eviction before this disk does, so its listing includes each of these.
+      const std::vector<EvictionRecord> earlier_evictions = GetStore().ListEvictions(object);
       Result<ListExtentsReply> source = co_await AwaitCallback<ListExtentsReply>([&](auto resume) {
         CallSource(ListExtentsRequest{group_->MakeTarget(source_), object, offset}, std::move(resume));
       });
       if (!source) co_return done(ForwardError(source));
+      if (is_backfill_ && !source->is_page_lost && HasNewerEviction(earlier_evictions, source->evictions) &&
+          !CanRestore(object, source->lost_extents))
+        co_return DropObject(object, std::move(done));
+      const Result<void> evicted = co_await AwaitCallback<void>(
+          [&](auto resume) { CopyEvictions(object, source->evictions, std::move(resume)); });
+      if (!evicted) co_return done(evicted);
       // The controller demotes a member with a lost page after the merge, and a backfill replaces the object.
       if (source->is_page_lost && !is_backfill_) co_return done({});
       if (source->is_page_lost) objects_with_lost_page_.insert(object);
@@ -412,6 +421,21 @@ class CatchUp {
     done({});
   }
 
+  // An eviction follows the commit of its base, so it is valid whichever disk has it. A lost page of this disk
+  // is left to the caller.
+  Coroutine CopyEvictions(ObjectId object, const std::vector<EvictionRecord>& evictions, Callback<void> done) {
+    for (const EvictionRecord& eviction : evictions) {
+      std::vector<EvictionRecord> merged = GetStore().ListEvictions(object);
+      const std::vector<EvictionRecord> local = merged;
+      MergeEviction(merged, eviction);
+      if (merged == local) continue;
+      Result<void> result = co_await AwaitCallback<void>(
+          [&](auto resume) { AppendEviction(group_, GetJob(), {object, eviction}, std::move(resume)); });
+      if (!result) co_return done(result.error().code == ErrorCode::kCorrupt ? Result<void>() : result);
+    }
+    done({});
+  }
+
   // A lost piece that `awaited_disk` could not restore would outlast the map's past memberships, and so make
   // the loss permanent. The pass copies the other objects, and then fails.
   void DeferObject(const ObjectId& object, DiskId awaited_disk, Callback<void> done) {
@@ -498,6 +522,9 @@ class CatchUp {
         CallDisk(holder, ListExtentsRequest{group_->MakeTarget(holder), object, offset}, std::move(resume));
       });
       if (!listed) co_return done(ForwardError(listed));
+      const Result<void> evicted = co_await AwaitCallback<void>(
+          [&](auto resume) { CopyEvictions(object, listed->evictions, std::move(resume)); });
+      if (!evicted) co_return done(ForwardError(evicted));
       if (listed->is_page_lost) co_return done(std::nullopt);
       if (!listed->has_received_writes) first_epoch.reset();
       if (offset == 0) generation = std::min(listed->generation, max_generation);
@@ -566,7 +593,7 @@ class CatchUp {
     // Beside a lost page, this copy may be the only one of some writes, and the leader repeats the
     // truncation.
     if (GetGeneration(object) > source.generation) return !source.is_page_lost || source.lost_extents.empty();
-    return offset == 0 && source.extents.empty() && !source.is_page_lost && GetStore().FindObject(object) &&
+    return offset == 0 && source.extents.empty() && source.evictions.empty() && !source.is_page_lost && GetStore().FindObject(object) &&
            std::ranges::none_of(plan->extents,
                                 [&](const PlannedExtent& planned) { return IsLive(planned.extent); });
   }
@@ -590,16 +617,16 @@ class CatchUp {
   }
 
   // Returns the holes and lost pieces that `local` lacks, and appends the data that it lacks to `missing`.
-  static WriteRecord ComparePage(const ListExtentsReply& source, const ReadPlan& local,
-                                 std::vector<Extent>& missing) {
+  WriteRecord ComparePage(const ListExtentsReply& source, const ReadPlan& local,
+                                 std::vector<Extent>& missing) const {
     const uint64_t end = local.offset + local.length;
     const std::vector<Extent> extents = GetExtents(local);
     WriteRecord record{.object = local.object};
     for (const Extent& extent : FindNewerExtents(ClipExtents(source.lost_extents, end), extents)) {
       record.pieces.push_back({extent});
     }
-    const std::vector<Extent> offered =
-        ClipExtents(FindNewerExtents(source.extents, source.lost_extents), end);
+    const std::vector<Extent> offered = RemoveEvictedExtents(
+        ClipExtents(FindNewerExtents(source.extents, source.lost_extents), end), GetStore().ListEvictions(local.object));
     for (const Extent& extent : FindNewerExtents(offered, FindNewerExtents(extents, GetLostExtents(local)))) {
       if (extent.is_hole) {
         record.pieces.push_back({extent});

@@ -57,10 +57,12 @@ void ListExtentPage(DiskContext& disk, const ListExtentsRequest& request, Callba
   }
   auto reply_with_plan = [&disk, request, done = std::move(done)](Result<ReadPlan> plan) mutable {
     const ObjectSummary summary = disk.GetStore().FindObject(request.object).value_or(ObjectSummary{});
+    std::vector<EvictionRecord> evictions = disk.GetStore().ListEvictions(request.object);
     if (plan) {
       return done(ListExtentsReply{summary.generation, GetExtents(*plan), GetLostExtents(*plan),
                                    plan->offset + plan->length, /*is_page_lost=*/false,
-                                   disk.GetStore().FindCompleteEpoch(request.object).has_value()});
+                                   disk.GetStore().FindCompleteEpoch(request.object).has_value(),
+                                   /*committed_bounds=*/{}, std::move(evictions)});
     }
     if (summary.damage != ObjectDamage::kLostPage) return done(ForwardError(plan));
     // This replaces every write of earlier epochs. The receiver has those of this epoch.
@@ -70,6 +72,7 @@ void ListExtentPage(DiskContext& disk, const ListExtentsRequest& request, Callba
                       MakeLostPageVersion(request.target.epoch, summary.digest)});
     }
     ListExtentsReply reply{summary.generation, lost, lost, kMaxFileSize, /*is_page_lost=*/true};
+    reply.evictions = std::move(evictions);
     for (const auto& [epoch, sequence] : disk.first_uncommitted_sequences[request.object.group])
       reply.committed_bounds.push_back({epoch, sequence});
     done(std::move(reply));

@@ -9,6 +9,7 @@
 #include "replication/activation.h"
 #include "replication/catch_up.h"
 #include "replication/copy_source.h"
+#include "replication/eviction_checks.h"
 #include "replication/plan_reader.h"
 #include "replication/repair.h"
 #include "replication/streaming_replica.h"
@@ -321,6 +322,8 @@ void GroupReplica::StartRead(const ReadRequest& request, bool is_repaired, Reply
                           CountDataBytes(*plan) == request.length && !MayHaveMoved(*plan))) {
           return done(ForwardError(checked));
         }
+        if (const Result<void> known = plan ? CheckReadBase(group_->info, request.target, *plan) : checked; !known)
+          return done(ForwardError(known));
         if (ShouldRedirect(request)) return done(WithPayload<ReadReply>{{.is_redirected = true}});
         if (plan) return ServePlan(request, std::move(*plan), is_repaired, std::move(done));
         // Once another member is synced, the controller demotes this one and the client retries
@@ -382,16 +385,20 @@ void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_
   }
   const uint64_t valid_end = std::clamp(*data_end, request.offset, end);
   const uint64_t hole_end = FindLastHoleEnd(plan, valid_end);
+  std::vector<ByteRange> unwritten_ranges;
+  if (data_length != request.length && request.target.known_base != BaseId{})
+    unwritten_ranges = ListUnwrittenRanges(plan);
   ReadInBatches(
       group_->disk.storage, request.tag, std::move(plan), request.streaming_unit,
-      [self = shared_from_this(), request, is_repaired, valid_end, hole_end,
+      [self = shared_from_this(), request, is_repaired, valid_end, hole_end, unwritten_ranges = std::move(unwritten_ranges),
        done = std::move(done)](Result<ServedRead> read) mutable {
         if (read) {
-          const ReadReply reply{.receipt = read->receipt,
+          ReadReply reply{.receipt = read->receipt,
                                 .valid_length = static_cast<uint32_t>(valid_end - request.offset),
                                 .checksum = ComputeChecksum(read->data.view()),
-                                .hole_end = static_cast<uint32_t>(hole_end - request.offset)};
-          return done(WithPayload<ReadReply>{reply, std::move(read->data)});
+                                .hole_end = static_cast<uint32_t>(hole_end - request.offset),
+.unwritten_ranges = std::move(unwritten_ranges)};
+          return done(WithPayload<ReadReply>{std::move(reply), std::move(read->data)});
         }
         if (read.error().code == ErrorCode::kCorrupt && !is_repaired)
           return self->RepairAndRead(request, std::move(done));

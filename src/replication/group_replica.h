@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "protocol/eviction_messages.h"
 #include "protocol/extent_messages.h"
 #include "replication/group_context.h"
 #include "replication/lease_table.h"
@@ -39,6 +40,8 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   void Write(WriteRequest request, Buffer payload, Callback<WriteReply> done);
   void Seal(const SealObjectRequest& request, Callback<SealObjectReply> done);
   void Truncate(const TruncateObjectsRequest& request, Callback<TruncateObjectsReply> done);
+  Coroutine SnapshotObject(SnapshotObjectRequest request, Callback<SnapshotObjectReply> done);
+  void EvictExtents(const EvictExtentsRequest& request, Callback<EvictExtentsReply> done);
   // Returns true if the other member is faster or streams the requested unit. Loads no index page.
   bool ShouldRedirect(const ReadRequest& request) const;
   void Read(const ReadRequest& request, ReplyCallback<ReadRequest> done);
@@ -48,6 +51,7 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   Result<DataEndReply> GetDataEnd(const ObjectTarget& target) const;
 
   void Replicate(ReplicateRequest request, Buffer payload, Callback<EmptyReply> done);
+  Coroutine StoreEviction(EvictExtentsRecord record, Callback<EmptyReply> done);
   void Fetch(FetchRequest request, ReplyCallback<FetchRequest> done);
   void MergeFromPrimary(Callback<EmptyReply> done);
   ListRequestsReply ListRequests(const ListRequestsRequest& request) const;
@@ -84,6 +88,11 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   // Appends a StaleObjectRecord first.
   void StoreStaleReplica(ReplicateRequest request, Buffer payload, Callback<EmptyReply> done);
   void StoreReplica(ReplicateRequest request, Buffer payload, Callback<EmptyReply> done);
+  // Fails while a merge could still add a write of an earlier epoch.
+  Result<void> CheckHistoryIsFinal() const;
+  // Returns the object's element of EvictExtentsReply::retired_ends.
+  Coroutine EvictObject(EvictExtentsRecord record, Callback<uint64_t> done);
+  Coroutine SendEviction(DiskId member, EvictExtentsRecord record, Callback<void> done);
   void HandleDamagedObject(const ObjectId& object);
   void RunBackfillPass();
 

@@ -17,8 +17,6 @@ constexpr Version MakeLostPageVersion(Epoch epoch, uint64_t digest) {
   return {Epoch{epoch.value - 1}, uint64_t{1} << 63 | digest};
 }
 
-constexpr bool IsLostPageVersion(Version version) { return version.sequence >> 63 != 0; }
-
 // An unmarked version also stands for writes that were retried, and committed, in a later epoch. A marked one
 // stands only for writes that committed in its epoch or before. The marker replaces 23 bits of the digest.
 constexpr Version MarkAsEpochBounded(Version version) {

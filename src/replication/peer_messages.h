@@ -33,6 +33,16 @@ struct ReplicateRequest {
   bool is_latest = false;
 };
 
+// Sent by the primary once it has `record`; answered when that is durable. Idempotent.
+struct ReplicateEvictionRequest {
+  static constexpr MessageType kType = 112;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = EmptyReply;
+
+  MemberTarget target;
+  EvictExtentsRecord record;
+};
+
 // Answered once the disk has left all earlier epochs of the group and their writes have completed. Unlike
 // the other requests, it is also accepted by a disk that is not a member.
 struct FenceRequest {
@@ -90,6 +100,7 @@ struct ListExtentsReply {
   bool has_received_writes = false;
   // With `is_page_lost`, sorted; see CommittedVersionsRecord. If it is empty, any write may be in doubt.
   std::vector<Version> committed_bounds;
+  std::vector<EvictionRecord> evictions;  // All of the object's. They outlast a lost page.
 };
 
 // Lists one page of an object's extents. A disk that has left the group answers from its old copy.

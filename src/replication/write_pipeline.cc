@@ -4,6 +4,7 @@
 
 #include "common/backoff.h"
 #include "common/checksum.h"
+#include "replication/eviction_checks.h"
 #include "replication/streaming_replica.h"
 
 namespace fairfs {
@@ -47,12 +48,13 @@ void ListHeldRanges(const std::shared_ptr<GroupContext>& group, const SealObject
     for (const PlannedExtent& planned : plan->extents) {
       if (!planned.extent.is_hole) ranges.push_back({planned.extent.offset, planned.extent.end()});
     }
+    const uint64_t end = plan->offset + plan->length;
+    if (end == kMaxFileSize) AppendEvictedRanges(group->disk.GetStore(), *plan, ranges);
     for (ByteRange& range : ranges) {
       range = {AlignDown(range.begin, request.target.stripe_unit),
                AlignUp(range.end, request.target.stripe_unit)};
     }
     ranges = MergeRanges(std::move(ranges), request.max_gap, kMaxHeldRangeCount);
-    const uint64_t end = plan->offset + plan->length;
     if (end == kMaxFileSize) return done(SealObjectReply{std::move(ranges)});
     group->disk.executor.ScheduleAfter(
         0s, [group, request, end, ranges = std::move(ranges), done = std::move(done)]() mutable {
@@ -136,7 +138,12 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
   if (!checked && checked.error().code == ErrorCode::kStaleGeneration && status.version) checked = {};
   if (checked) checked = CheckRedundancy();
   if (checked && !status.version) checked = CheckWithdrawal(request);
+  const std::optional<EvictionRecord> eviction = group_->disk.GetStore().FindEviction(object, request.offset);
+  if (checked && !status.version) checked = CheckWriteBase(group_->info, request, eviction);
   if (!checked) return done(ForwardError(checked));
+  // The base has the write, or a later one.
+  if (status.version && eviction && *status.version <= eviction->version)
+    return done(WriteReply{.data_end = GetCommittedDataEnd(object)});
   if (!IsPageResident(object)) {
     return LoadPageAndRepeat<WriteReply>(object, std::move(done),
                                          [this, request = std::move(request),
@@ -346,6 +353,13 @@ Result<void> WritePipeline::CheckGeneration(const ObjectTarget& target) const {
   return CheckStoredGeneration(group_->disk.GetStore(), target);
 }
 
+uint64_t WritePipeline::FindFirstPendingOffset(const ObjectId& object, ByteRange range) const {
+  const auto busy = busy_objects_.find(object);
+  if (busy == busy_objects_.end()) return range.end;
+  const std::vector<uint64_t> sequences = busy->second.FindOverlappingWrites(range);
+  return sequences.empty() ? range.end : std::max(range.begin, writes_.at(sequences.front()).range.begin);
+}
+
 bool WritePipeline::IsCommitted(Version version) const {
   return version.epoch != group_->info.epoch || !writes_.contains(version.sequence);
 }
@@ -411,7 +425,8 @@ uint64_t WritePipeline::ComputeNewRemainder(const WriteRequest& request, uint64_
 
 void WritePipeline::WriteWhenReserved(WriteRequest request, Buffer payload, uint64_t budget_bytes,
                                       Callback<WriteReply> done) {
-  const bool is_immovable = MayHoldData(request.target.object, GetUnitRange(request));
+  const bool is_immovable = MayHoldData(request.target.object, GetUnitRange(request)) ||
+                            group_->disk.GetStore().FindEviction(request.target.object, request.offset);
   space_->WaitForBudget(budget_bytes, is_immovable,
                         [this, request = std::move(request), payload = std::move(payload),
                          done = std::move(done)](Result<void> reserved) mutable {

@@ -8,6 +8,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "protocol/layout.h"
 #include "replication/defragmenter.h"
@@ -45,7 +46,16 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
                Callback<WriteReply> done);
 
   uint64_t GetNextSequence() const { return next_sequence_; }
-  uint64_t GetCommittedBelow() const { return writes_.empty() ? next_sequence_ : writes_.begin()->first; }
+  uint64_t GetCommittedBelow() const {
+    const uint64_t first_write = writes_.empty() ? next_sequence_ : writes_.begin()->first;
+    return held_sequences_.empty() ? first_write : std::min(first_write, *held_sequences_.begin());
+  }
+  // Returns a sequence that counts as uncommitted until its release, so that a backfill waits for a change
+  // that is no write.
+  uint64_t HoldSequence() { return *held_sequences_.insert(next_sequence_++).first; }
+  void ReleaseSequence(uint64_t sequence) { held_sequences_.erase(sequence); }
+  // Returns the lowest offset in `range` that a write in progress covers, or the end of `range`.
+  uint64_t FindFirstPendingOffset(const ObjectId& object, ByteRange range) const;
   void SetStandingBudget(DiskId member, uint64_t standing_budget) {
     space_->SetStandingBudget(member, standing_budget);
   }
@@ -126,6 +136,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   std::shared_ptr<UncommittedCopier> copier_;
   uint64_t next_sequence_ = 1;
   std::map<uint64_t, PendingWrite> writes_;
+  std::set<uint64_t> held_sequences_;
   absl::flat_hash_map<RequestKey, uint64_t> sequence_by_request_;
   std::map<RequestKey, TimePoint> withdrawal_times_;  // The end of the epoch fences their attempts too.
   std::map<ObjectId, BusyObject> busy_objects_;

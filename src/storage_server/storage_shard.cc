@@ -19,6 +19,9 @@ MemberTarget GetMemberTarget(const ListObjectsRequest& request) {
 MemberTarget GetMemberTarget(const TruncateObjectsRequest& request) {
   return {request.disk, request.group, request.epoch};
 }
+MemberTarget GetMemberTarget(const EvictExtentsRequest& request) {
+  return {request.disk, request.group, request.epoch};
+}
 MemberTarget GetMemberTarget(const ScrubRequest& request) {
   return {request.disk, request.object.group, request.epoch};
 }
@@ -75,7 +78,7 @@ Result<void> CheckSenderIdentity(const ClusterMap& map, const FileSystemIdentity
 template <typename Request>
 bool ClearRelayFlag(Request& request) {
   if constexpr (Request::kAccess == Access::kAnyPeer) return std::exchange(request.target.is_relayed, false);
-  if constexpr (std::is_same_v<Request, TruncateObjectsRequest>)
+  if constexpr (requires { request.is_relayed; })
     return std::exchange(request.is_relayed, false);
   return false;
 }
@@ -199,8 +202,7 @@ void StorageShard::RouteToReplica(Handler handler, bool may_refresh, Request req
                             request.target.generation, request.target.object.file));
     }
   }
-  if constexpr (std::is_same_v<Request, TruncateObjectsRequest> ||
-                std::is_same_v<Request, SealObjectRequest>) {
+  if constexpr (requires { request.file_system; }) {
     if (const Result<void> checked = CheckSenderIdentity(map(), request.file_system); !checked)
       return done(ForwardError(checked));
   }
@@ -283,6 +285,14 @@ void StorageShard::RegisterClientHandlers() {
       [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
         replica.Seal(request, OmitPayload(std::move(done)));
       });
+  RegisterGroupHandler<SnapshotObjectRequest>(
+      [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
+        replica.SnapshotObject(request, OmitPayload(std::move(done)));
+      });
+  RegisterGroupHandler<EvictExtentsRequest>(
+      [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
+        replica.EvictExtents(request, OmitPayload(std::move(done)));
+      });
   RegisterGroupHandler<ScrubRequest>(
       [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
         ScrubObject(replica.context(), request.object, request.offset, OmitPayload(std::move(done)));
@@ -293,6 +303,10 @@ void StorageShard::RegisterMemberHandlers() {
   RegisterGroupHandler<ReplicateRequest>(
       [](ServedDisk&, GroupReplica& replica, auto request, Buffer payload, auto done) {
         replica.Replicate(std::move(request), std::move(payload), OmitPayload(std::move(done)));
+      });
+  RegisterGroupHandler<ReplicateEvictionRequest>(
+      [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
+        replica.StoreEviction(request.record, OmitPayload(std::move(done)));
       });
   RegisterGroupHandler<ReserveSpaceRequest>(
       [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {

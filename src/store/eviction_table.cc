@@ -62,7 +62,7 @@ void EvictionTable::ResetTruncatedDataEnds(const ObjectId& object, std::vector<E
   for (EvictionRecord& record : records) {
     if (extents == nullptr || record.data_end == 0) continue;
     extents->VisitExtents(record.data_end - 1, record.data_end, 1, [&](const StoredExtent& stored) {
-      if (!stored.is_hole() || stored.version <= record.version) return;
+      if (!stored.is_hole() || stored.version <= record.version || IsLostPageVersion(stored.version)) return;
       record.data_end = 0;
       table_.MarkChanged(object);
     });

@@ -107,6 +107,11 @@ std::vector<EvictionRecord> LogStore::ListEvictions(const ObjectId& object) cons
   return {records.begin(), records.end()};
 }
 
+std::optional<EvictionRecord> LogStore::FindEviction(const ObjectId& object, uint64_t offset) const {
+  const EvictionRecord* record = fairfs::FindEviction(index_.evictions().ListRecords(object), offset);
+  return record == nullptr ? std::nullopt : std::optional(*record);
+}
+
 std::vector<ObjectId> LogStore::ListDamagedObjects(ObjectDamage damage) const {
   std::vector<ObjectId> objects = index_.objects().ListDamagedObjects(damage);
   std::erase_if(objects, IsChunkObject);

@@ -42,6 +42,7 @@ class LogStore final : public Store {
   std::vector<ObjectSummary> ListObjects(const ObjectId& first, size_t max_count) const override;
   std::vector<GroupId> ListGroups() const override { return index_.ListGroups(); }
   std::vector<EvictionRecord> ListEvictions(const ObjectId& object) const override;
+  std::optional<EvictionRecord> FindEviction(const ObjectId& object, uint64_t offset) const override;
   Epoch GetCompleteEpoch(GroupId group) const override { return index_.GetCompleteEpoch(group); }
   std::optional<Epoch> FindCompleteEpoch(const ObjectId& object) const override {
     return index_.FindCompleteEpoch(object);

@@ -167,6 +167,7 @@ class Store {
   virtual std::vector<ObjectSummary> ListObjects(const ObjectId& first, size_t max_count) const = 0;
   virtual std::vector<GroupId> ListGroups() const = 0;
   virtual std::vector<EvictionRecord> ListEvictions(const ObjectId& object) const = 0;
+  virtual std::optional<EvictionRecord> FindEviction(const ObjectId& object, uint64_t offset) const = 0;
   // Returns the epoch of the group's CompleteEpochRecord, or epoch 0.
   virtual Epoch GetCompleteEpoch(GroupId group) const = 0;
   // Returns the epoch of the group's last CompleteEpochRecord, or epoch 0, unless a DiscardRecord or

@@ -1,0 +1,93 @@
+#include "replication/eviction_checks.h"
+
+#include <algorithm>
+
+#include "replication/extent_diff.h"
+
+namespace fairfs {
+namespace {
+
+Result<void> CheckBase(const GroupInfo& group, const ObjectTarget& target, BaseId required_base) {
+  if (group.lost_version != 0 && target.layout_version <= group.lost_version) {
+    return MakeError(ErrorCode::kStaleGeneration, "the layout of file {} precedes the loss of group {}",
+                     target.object.file, group.id);
+  }
+  if (target.known_base >= required_base) return {};
+  return MakeError(ErrorCode::kStaleGeneration, "base {} of file {} is older than {}", target.known_base,
+                   target.object.file, required_base);
+}
+
+}  // namespace
+
+Result<void> CheckReadBase(const GroupInfo& group, const ObjectTarget& target, const ReadPlan& plan) {
+  Result<void> checked = CheckBase(group, target, plan.required_base);
+  // Stored data is current under every base.
+  return checked || CountDataBytes(plan) == plan.length ? Result<void>() : checked;
+}
+
+Result<void> CheckWriteBase(const GroupInfo& group, const WriteRequest& request,
+                            const std::optional<EvictionRecord>& eviction) {
+  FAIRFS_RETURN_IF_ERROR(CheckBase(group, request.target, eviction ? eviction->base : BaseId{}));
+  // With the lowest limit, the client has checked the holes of the base. Any other limit needs versions, which
+  // a base lacks, so the client must query a new one.
+  const Version limit = request.version_limit.value_or(Version());
+  if (!eviction || limit == Version() || eviction->version < limit) return {};
+  return MakeError(ErrorCode::kStaleGeneration, "offset {} of file {} has migrated since its version_limit",
+                   request.offset, request.target.object.file);
+}
+
+std::vector<ByteRange> ListUnwrittenRanges(const ReadPlan& plan) {
+  std::vector<ByteRange> ranges;
+  uint64_t offset = plan.offset;
+  for (const PlannedExtent& planned : plan.extents) {
+    const Extent& extent = planned.extent;
+    if (extent.is_hole && IsLostPageVersion(extent.version)) continue;
+    if (offset < extent.offset) ranges.push_back({offset, extent.offset});
+    offset = extent.end();
+  }
+  if (offset < plan.offset + plan.length) ranges.push_back({offset, plan.offset + plan.length});
+  return ranges;
+}
+
+void AppendEvictedRanges(const Store& store, const ReadPlan& last_plan, std::vector<ByteRange>& ranges) {
+  // A truncation resets the data end of a record, although evicted data may remain below its size.
+  const bool is_truncated = !last_plan.extents.empty() && last_plan.extents.back().extent.is_hole;
+  const uint64_t end =
+      is_truncated ? kMaxFileSize : store.FindObject(last_plan.object).value_or(ObjectSummary()).data_end;
+  for (const EvictionRecord& record : store.ListEvictions(last_plan.object)) {
+    if (record.range.begin < end) ranges.push_back({record.range.begin, std::min(record.range.end, end)});
+  }
+}
+
+bool HasNewerEviction(std::span<const EvictionRecord> records, const std::vector<EvictionRecord>& other) {
+  return std::ranges::any_of(records, [&](const EvictionRecord& record) {
+    for (uint64_t offset = record.range.begin; offset < record.range.end;) {
+      const EvictionRecord* rival = FindEviction(other, offset);
+      if (rival == nullptr || rival->base < record.base || rival->version < record.version) return true;
+      offset = rival->range.end;
+    }
+    return false;
+  });
+}
+
+std::vector<Extent> RemoveEvictedExtents(const std::vector<Extent>& extents,
+                                         std::span<const EvictionRecord> records) {
+  std::vector<Extent> evicted;
+  for (const EvictionRecord& record : records)
+    evicted.push_back({record.range.begin, record.range.end - record.range.begin, record.version});
+  return FindNewerExtents(extents, evicted);
+}
+
+Coroutine AppendEviction(std::shared_ptr<GroupContext> group, JobId job, EvictExtentsRecord record,
+                         Callback<void> done) {
+  // A record whose page cannot be read would delay every later record of the disk.
+  const Result<ReadPlan> loaded = co_await AwaitCallback<ReadPlan>([&](auto resume) {
+    PlanRange(group->disk, record.object, /*offset=*/0, /*length=*/0, std::move(resume));
+  });
+  if (!loaded) co_return done(ForwardError(loaded));
+  if (!group->IsSynced())
+    group->disk.copy_histories[group->info.id].RecordAddition(group->disk.GetStore().FindObject(record.object));
+  group->AppendRecord(job, record, Buffer(), std::move(done));
+}
+
+}  // namespace fairfs

@@ -1,0 +1,171 @@
+// The part of GroupReplica that serves a migration. See journal/migration-protocol.md.
+#include <algorithm>
+
+#include "common/backoff.h"
+#include "common/concurrent_loop.h"
+#include "replication/eviction_checks.h"
+#include "replication/group_recovery.h"
+#include "replication/group_replica.h"
+#include "replication/plan_reader.h"
+
+namespace fairfs {
+namespace {
+
+// A dead member ends the epoch before this expires.
+constexpr Duration kEvictionTimeout = 4s;
+// An object with every other unit of a large segment needs this many. They fill a quarter of a message.
+constexpr size_t kMaxSnapshotRangeCount = 65536;
+
+// Appends the data of `plan` to `ranges`. Fails if a piece is lost, since no worker could read it.
+Result<void> AppendDataRanges(const ReadPlan& plan, std::vector<ByteRange>& ranges) {
+  for (const PlannedExtent& planned : plan.extents) {
+    const Extent& extent = planned.extent;
+    if (planned.is_lost()) {
+      return MakeError(ErrorCode::kCorrupt, "the {} bytes at offset {} of file {} are lost", extent.length,
+                       extent.offset, plan.object.file);
+    }
+    if (extent.is_hole) continue;
+    if (ranges.empty() || ranges.back().end != extent.offset) ranges.push_back({extent.offset});
+    ranges.back().end = extent.end();
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> GroupReplica::CheckHistoryIsFinal() const {
+  const GroupInfo& info = group_->info;
+  if (HasTwoFullCopies(group_->disk.map.disks, info) && !info.is_merging && info.past_memberships.empty())
+    return {};
+  return MakeError(ErrorCode::kUnavailable, "group {} does not have two full copies", info.id);
+}
+
+// Each page is listed while the index shows only committed writes. An uncommitted one could hide the data
+// that it replaces, or put bytes past the end of the file into the base.
+Coroutine GroupReplica::SnapshotObject(SnapshotObjectRequest request, Callback<SnapshotObjectReply> done) {
+  const std::weak_ptr<GroupReplica> self = weak_from_this();  // The pipeline may own this coroutine.
+  const std::shared_ptr<GroupContext> group = group_;
+  const ObjectId object = request.target.object;
+  const ByteRange range = request.range;
+  Result<void> checked = CheckActivePrimary();
+  if (checked) checked = ValidateBaseRange(BaseId{1}, range);
+  if (!checked) co_return done(ForwardError(checked));
+  SnapshotObjectReply reply{{object.group}};
+  ObjectSnapshot& snapshot = reply.snapshot;
+  for (uint64_t offset = range.begin; offset < range.end;) {
+    const Result<ReadPlan> loaded = co_await AwaitCallback<ReadPlan>(
+        [&](auto resume) { PlanRange(group->disk, object, /*offset=*/0, /*length=*/0, std::move(resume)); });
+    if (self.expired()) co_return done(group->MakeRetiredError());
+    if (!loaded) co_return done(MakeError(ErrorCode::kUnavailable, "{}", loaded.error().message));
+    const Result<Version> version = co_await AwaitCallback<Version>(
+        [&](auto resume) { pipeline_->ReserveVersion(object, {offset, range.end}, std::move(resume)); });
+    checked = version ? CheckReadable(request.target) : ForwardError(version);
+    if (checked) checked = CheckHistoryIsFinal();
+    if (!checked) co_return done(ForwardError(checked));
+    std::optional<ReadPlan> plan =
+        group_->disk.GetStore().PlanRead(object, offset, range.end - offset, kMaxPageExtentCount);
+    if (!plan) continue;
+    plan->pin.reset();
+    if (offset == range.begin) {
+      snapshot.version = *version;
+      snapshot.data_end = pipeline_->GetCommittedDataEnd(object);
+    }
+    if (checked = AppendDataRanges(*plan, reply.data_ranges); !checked) co_return done(ForwardError(checked));
+    if (reply.data_ranges.size() > kMaxSnapshotRangeCount) {
+      reply.data_ranges = MergeRanges(std::move(reply.data_ranges), /*max_gap=*/0, kMaxDataRangeCount);
+      reply.has_exact_holes = false;
+    }
+    offset += plan->length;
+    if (offset < range.end) co_await YieldTo(group_->disk.executor);
+  }
+  // Data after the range keeps the object's end until a truncation, whose size then replaces it.
+  if (snapshot.data_end <= range.begin || snapshot.data_end > range.end) snapshot.data_end = 0;
+  done(std::move(reply));
+}
+
+void GroupReplica::EvictExtents(const EvictExtentsRequest& request, Callback<EvictExtentsReply> done) {
+  const size_t count = request.objects.size();
+  Result<void> checked = CheckActivePrimary();
+  if (checked && count > kMaxEvictionsPerRequest)
+    checked = MakeError(ErrorCode::kLimitExceeded, "object count {} exceeds {}", count, kMaxEvictionsPerRequest);
+  for (size_t index = 0; checked && index < count; ++index)
+    checked = ValidateEviction(request.objects[index].record);
+  if (!checked) return done(ForwardError(checked));
+  const auto reply = std::make_shared<EvictExtentsReply>();
+  reply->retired_ends.resize(count);
+  auto evict = [self = shared_from_this(), request, reply](size_t index, Callback<void> next) {
+    const auto& [file, segment, record] = request.objects[index];
+    self->EvictObject({{request.group, file, segment}, record},
+                      [reply, index, next = std::move(next)](const Result<uint64_t>& retired_end) mutable {
+                        if (!retired_end) reply->failed_indexes.push_back(index);
+                        reply->retired_ends[index] = retired_end.value_or(0);
+                        next({});
+                      });
+  };
+  RunConcurrentLoop(count, kMaxEvictionsPerRequest, std::move(evict),
+                    [reply, done = std::move(done)](const Result<void>&) mutable { done(std::move(*reply)); });
+}
+
+// The primary goes first, so a backfill can tell a live record from one that only its disk has. Meanwhile a
+// member that is catching up may have neither the extents nor the record, so the held sequence keeps it from
+// becoming synced.
+Coroutine GroupReplica::EvictObject(EvictExtentsRecord record, Callback<uint64_t> done) {
+  const std::shared_ptr<GroupReplica> self = shared_from_this();
+  const uint64_t sequence = pipeline_->HoldSequence();
+  Result<void> result = co_await AwaitCallback<void>(
+      [&](auto resume) { AppendEviction(group_, kUrgentJob, record, std::move(resume)); });
+  if (result) {
+    const std::vector<GroupMember> peers = group_->ListPeers();
+    const auto send = [&](size_t index, Callback<void> sent) {
+      SendEviction(peers[index].disk, record, std::move(sent));
+    };
+    result = co_await AwaitCallback<void>(
+        [&](auto resume) { RunConcurrentLoop(peers.size(), peers.size(), send, std::move(resume)); });
+  }
+  if (!group_->is_retired) pipeline_->ReleaseSequence(sequence);
+  if (!result) co_return done(ForwardError(result));
+
+  // From now on the object refuses the writers that lack the base, and the others ask the leader first.
+  ByteRange range = record.eviction.range;
+  while (range.begin < range.end) {
+    const Result<ReadPlan> plan = co_await AwaitCallback<ReadPlan>([&](auto resume) {
+      PlanRange(group_->disk, record.object, range.begin, range.end - range.begin, std::move(resume),
+                /*max_extent_count=*/1);
+    });
+    result = plan ? CheckActive() : ForwardError(plan);
+    if (result) result = CheckHistoryIsFinal();
+    if (!result) co_return done(ForwardError(result));
+    range.end = pipeline_->FindFirstPendingOffset(record.object, range);
+    if (CountDataBytes(*plan) != 0) range.end = std::min(range.end, plan->extents.front().extent.offset);
+    range.begin += plan->length;
+  }
+  done(range.end);
+}
+
+Coroutine GroupReplica::SendEviction(DiskId member, EvictExtentsRecord record, Callback<void> done) {
+  const std::shared_ptr<GroupContext> group = group_;
+  const ReplicateEvictionRequest request{group->MakeTarget(member), record};
+  Executor& executor = group->disk.executor;
+  for (uint32_t attempt = 0; !group->is_retired; ++attempt) {
+    const Result<EmptyReply> reply = co_await AwaitCallback<EmptyReply>([&](auto resume) {
+      SendRequest(group->disk.transport, group->GetAddress(member), request, kEvictionTimeout,
+                  std::move(resume));
+    });
+    if (reply) co_return done({});
+    co_await AwaitTask(
+        [&](Task resume) { executor.ScheduleAfter(ComputeBackoff(executor, attempt), std::move(resume)); });
+  }
+  done(group->MakeRetiredError());
+}
+
+Coroutine GroupReplica::StoreEviction(EvictExtentsRecord record, Callback<EmptyReply> done) {
+  const std::shared_ptr<GroupReplica> self = shared_from_this();
+  if (const Result<void> valid = ValidateEviction(record.eviction); !valid) co_return done(ForwardError(valid));
+  const Result<void> stored = co_await AwaitCallback<void>(
+      [&](auto resume) { AppendEviction(group_, kUrgentJob, record, std::move(resume)); });
+  if (stored) co_return done(EmptyReply{});
+  if (stored.error().code == ErrorCode::kCorrupt) HandleDamagedObject(record.object);
+  done(ForwardError(stored));
+}
+
+}  // namespace fairfs
