@@ -11,6 +11,9 @@
 #include "metadata/paths.h"
 #include "metadata/restore_auditor.h"
 #include "metadata/segment_mover.h"
+#include "protocol/migration.h"
+#include "protocol/retirement.h"
+#include "replication/group_recovery.h"
 
 namespace fairfs {
 namespace {
@@ -20,7 +23,10 @@ constexpr uint32_t kOpenReplySegmentCount = 3;
 // The capability grants what `handle` does.
 FileView BuildView(Operation& operation, const Inode& inode, const HandleRecord& handle,
                    std::vector<SegmentLayout> segments) {
-  for (SegmentLayout& layout : segments) operation.mover.HideUnfinishedMove(inode.GetId(), layout);
+  for (SegmentLayout& layout : segments) {
+    operation.mover.HideUnfinishedMove(inode.GetId(), layout);
+    layout.map_version = operation.cluster.committed_map().version;
+  }
   FileView view{.attributes = inode.GetAttributes(),
                 .generation = inode.generation,
                 .segment_size = inode.segment_size,
@@ -184,6 +190,16 @@ Result<SegmentLayout> AllocateSegment(Operation& operation, Inode& inode, uint32
   SetChargedBytes(transaction, inode, charged_bytes);
   StoreSegment(transaction, inode, *layout);
   return layout;
+}
+
+// Returns whether it has changed `layout`. A group that may be lost stays closed, so that readers still get its
+// stripe units from the base.
+bool ReopenForWrite(const ClusterMap& map, SegmentLayout& layout, uint64_t offset) {
+  if (FindBase(layout.bases, offset) == nullptr) return false;
+  std::vector<GroupId> closed_groups = ListLayoutGroups(layout);
+  std::erase_if(closed_groups, [&](GroupId group) { return !IsWaiting(map.disks, map.groups[group.value]); });
+  const GroupId group = StripeMap(layout).GetGroup(offset);
+  return ReopenBase(layout.bases, group, offset, map.version, std::move(closed_groups));
 }
 
 // Release 0.1.0 stored invalid values, which are ignored.
@@ -405,6 +421,9 @@ Result<FileView> Execute(Operation& operation, const GetSegmentsRequest& request
     if (!layout) break;
     segments.insert(segments.begin() + static_cast<ptrdiff_t>(position), std::move(*layout));
   }
+  const bool is_reopened = request.allocate && request.write_offset && !segments.empty() &&
+                           ReopenForWrite(operation.cluster.map(), segments.front(), *request.write_offset);
+  if (is_reopened) StoreSegment(operation.transaction, *inode, segments.front());
   if (segments.size() != old_count) StoreInode(operation.transaction, *inode);
   return BuildView(operation, *inode, *handle, std::move(segments));
 }

@@ -51,6 +51,7 @@ struct CodeSetSelection {
 struct BaseReopening {
   uint64_t begin = 0;
   uint64_t map_version = 0;
+  std::vector<GroupId> closed_groups;  // Sorted. They were unavailable, so their stripe units are excluded.
 
   friend bool operator==(const BaseReopening&, const BaseReopening&) = default;
 };
@@ -72,7 +73,7 @@ struct BaseRecord {
   // The rest is for protocol/retirement.h.
   uint64_t map_version = 0;  // Of the leader's map, when the attempt was logged.
   uint64_t retired_end = 0;  // The evictions have left no data in [range.begin, retired_end) in any group.
-  std::vector<BaseReopening> reopenings;  // In decreasing order of `begin`.
+  std::vector<BaseReopening> reopenings;
 
   friend bool operator==(const BaseRecord&, const BaseRecord&) = default;
 };

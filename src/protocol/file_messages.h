@@ -210,6 +210,8 @@ struct GetSegmentsRequest {
   // Allocates the missing ones first; only a failure of `first_index` is an error. Needs a writable handle.
   bool allocate = false;
   uint64_t write_size = 0;  // The size of the application's write, which selects the stripe unit.
+  // With `allocate`: reopens the base at this offset of the first segment, unless its group is unavailable.
+  std::optional<uint64_t> write_offset;
 };
 
 // Sent after a storage server has refused a write at `offset` with kNoSpace. Moves the segment's unwritten

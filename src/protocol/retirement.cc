@@ -2,28 +2,51 @@
 
 #include <algorithm>
 
+#include "protocol/migration.h"
+
 namespace fairfs {
+namespace {
 
-bool IsReopened(const BaseRecord& base, uint64_t offset) {
-  return !base.reopenings.empty() && base.reopenings.back().begin <= offset;
-}
-
-bool IsRetired(const BaseRecord& base, ByteRange range) {
-  return base.range.begin <= range.begin && range.end <= base.retired_end && !IsReopened(base, range.begin);
-}
-
-bool MayHaveLostWrites(const BaseRecord& base, ByteRange range, uint64_t lost_version) {
-  if (lost_version == 0) return false;
-  if (range.end > base.retired_end) return base.map_version <= lost_version;
-  return std::ranges::any_of(base.reopenings, [&](const BaseReopening& reopening) {
-    return reopening.begin <= range.begin && reopening.map_version <= lost_version;
+// Returns the earliest reopening of the unit, or nullptr.
+const BaseReopening* FindReopening(const BaseRecord& base, GroupId group, uint64_t offset) {
+  const auto found = std::ranges::find_if(base.reopenings, [&](const BaseReopening& reopening) {
+    return reopening.begin <= offset && !std::ranges::binary_search(reopening.closed_groups, group);
   });
+  return found == base.reopenings.end() ? nullptr : &*found;
 }
 
-void ReopenBase(BaseRecord& base, uint64_t offset, uint64_t map_version) {
-  if (IsReopened(base, offset)) return;
+// The bound of a stripe unit of any size.
+bool IsBelowRetiredEnd(const BaseRecord& base, uint64_t offset) {
+  return offset < AlignDown(base.retired_end, kMaxStripeUnit);
+}
+
+}  // namespace
+
+bool IsWritable(const SegmentBases& segment, GroupId group, uint64_t offset) {
+  const BaseRecord* base = FindBase(segment, offset);
+  return base == nullptr || FindReopening(*base, group, offset) != nullptr;
+}
+
+bool IsRetired(const SegmentBases& segment, GroupId group, uint64_t offset) {
+  const BaseRecord* base = FindBase(segment, offset);
+  return base != nullptr && IsBelowRetiredEnd(*base, offset) && FindReopening(*base, group, offset) == nullptr;
+}
+
+bool MayHaveLostWrites(const SegmentBases& segment, GroupId group, uint64_t offset, uint64_t lost_version) {
+  const BaseRecord* base = FindBase(segment, offset);
+  if (lost_version == 0 || base == nullptr) return false;
+  if (!IsBelowRetiredEnd(*base, offset)) return base->map_version <= lost_version;
+  const BaseReopening* reopening = FindReopening(*base, group, offset);
+  return reopening != nullptr && reopening->map_version <= lost_version;
+}
+
+bool ReopenBase(SegmentBases& segment, GroupId group, uint64_t offset, uint64_t map_version,
+                std::vector<GroupId> closed_groups) {
+  if (IsWritable(segment, group, offset) || std::ranges::binary_search(closed_groups, group)) return false;
+  BaseRecord& base = segment.bases[FindBase(segment, offset) - segment.bases.data()];
   const uint64_t begin = base.reopenings.empty() ? AlignDown(offset, kMaxStripeUnit) : base.range.begin;
-  base.reopenings.push_back({begin, map_version});
+  base.reopenings.push_back({begin, map_version, std::move(closed_groups)});
+  return true;
 }
 
 }  // namespace fairfs
