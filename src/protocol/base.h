@@ -70,6 +70,8 @@ struct BaseRecord {
   uint32_t cell_size = 0;  // The consecutive bytes on one disk; a multiple of kCellAlignment.
   CodeSetSelection sets;   // Has no sets if there is no data, and otherwise at most one for each stripe.
 
+  // Of the file, when the attempt was logged, unless it had a writer. Tells a restore that no data is new.
+  std::optional<WallTime> modification_time;
   // The rest is for protocol/retirement.h.
   uint64_t map_version = 0;  // Of the leader's map, when the attempt was logged.
   uint64_t retired_end = 0;  // The evictions have left no data in [range.begin, retired_end) in any group.

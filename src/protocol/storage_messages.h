@@ -127,6 +127,8 @@ struct DataEndReply {
   // Unless zero, the stamp of the restore that has undone a deletion of the file, but not of its data.
   uint64_t undeletion_stamp = 0;
   uint64_t digest = 0;  // See ObjectSummary.
+  uint64_t data_bytes = 0;
+  bool has_evictions = false;
 };
 
 // Sent to the primary.

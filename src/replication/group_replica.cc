@@ -285,7 +285,8 @@ Result<DataEndReply> GroupReplica::GetDataEnd(const ObjectTarget& target) const 
       /*is_absent=*/!summary,
       GetObjectGeneration(target.object),
       IsFromBeforeRestore(target.object) ? group_->disk.GetStore().GetUndeletionStamp(target.object.file) : 0,
-      summary ? summary->digest : 0};
+      summary ? summary->digest : 0, summary ? summary->data_bytes : 0,
+/*has_evictions=*/!group_->disk.GetStore().ListEvictions(target.object).empty()};
 }
 
 bool GroupReplica::ShouldRedirect(const ReadRequest& request) const {
