@@ -192,8 +192,8 @@ Result<SegmentLayout> AllocateSegment(Operation& operation, Inode& inode, uint32
   return layout;
 }
 
-// Returns whether it has changed `layout`. A group that may be lost stays closed, so that readers still get its
-// stripe units from the base.
+// Returns whether it has changed `layout`. A group that may be lost stays closed, so that readers still get
+// its stripe units from the base.
 bool ReopenForWrite(const ClusterMap& map, SegmentLayout& layout, uint64_t offset) {
   if (FindBase(layout.bases, offset) == nullptr) return false;
   std::vector<GroupId> closed_groups = ListLayoutGroups(layout);

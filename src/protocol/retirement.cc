@@ -29,7 +29,8 @@ bool IsWritable(const SegmentBases& segment, GroupId group, uint64_t offset) {
 
 bool IsRetired(const SegmentBases& segment, GroupId group, uint64_t offset) {
   const BaseRecord* base = FindBase(segment, offset);
-  return base != nullptr && IsBelowRetiredEnd(*base, offset) && FindReopening(*base, group, offset) == nullptr;
+  return base != nullptr && IsBelowRetiredEnd(*base, offset) &&
+         FindReopening(*base, group, offset) == nullptr;
 }
 
 bool MayHaveLostWrites(const SegmentBases& segment, GroupId group, uint64_t offset, uint64_t lost_version) {

@@ -94,7 +94,7 @@ struct ReadReply {
   bool is_redirected = false;
   uint32_t hole_end = 0;  // In the payload: the end of the last hole within `valid_length`, or 0.
   // Sorted file ranges of the request in which the object has neither data nor the hole of a truncation. The
-  // segment's base supplies them. Empty if `known_base` is 0.
+  // segment's base supplies them. Empty if `known_base` is 0. If they cover the request, there is no payload.
   std::vector<ByteRange> unwritten_ranges;
 };
 

@@ -421,16 +421,18 @@ class CatchUp {
     done({});
   }
 
-  // An eviction follows the commit of its base, so it is valid whichever disk has it. A lost page of this disk
-  // is left to the caller.
-  Coroutine CopyEvictions(ObjectId object, const std::vector<EvictionRecord>& evictions, Callback<void> done) {
+  // An eviction follows the commit of its base, so it is valid whichever disk has it. A lost page of this
+  // disk is left to the caller.
+  Coroutine CopyEvictions(ObjectId object, const std::vector<EvictionRecord>& evictions,
+                          Callback<void> done) {
     for (const EvictionRecord& eviction : evictions) {
       std::vector<EvictionRecord> merged = GetStore().ListEvictions(object);
       const std::vector<EvictionRecord> local = merged;
       MergeEviction(merged, eviction);
       if (merged == local) continue;
-      Result<void> result = co_await AwaitCallback<void>(
-          [&](auto resume) { AppendEviction(group_, GetJob(), {object, eviction}, std::move(resume)); });
+      Result<void> result = co_await AwaitCallback<void>([&](auto resume) {
+        AppendEviction(group_, GetJob(), {object, eviction}, std::move(resume));
+      });
       if (!result) co_return done(result.error().code == ErrorCode::kCorrupt ? Result<void>() : result);
     }
     done({});
@@ -593,7 +595,8 @@ class CatchUp {
     // Beside a lost page, this copy may be the only one of some writes, and the leader repeats the
     // truncation.
     if (GetGeneration(object) > source.generation) return !source.is_page_lost || source.lost_extents.empty();
-    return offset == 0 && source.extents.empty() && source.evictions.empty() && !source.is_page_lost && GetStore().FindObject(object) &&
+    return offset == 0 && source.extents.empty() && source.evictions.empty() && !source.is_page_lost &&
+           GetStore().FindObject(object) &&
            std::ranges::none_of(plan->extents,
                                 [&](const PlannedExtent& planned) { return IsLive(planned.extent); });
   }
@@ -618,15 +621,16 @@ class CatchUp {
 
   // Returns the holes and lost pieces that `local` lacks, and appends the data that it lacks to `missing`.
   WriteRecord ComparePage(const ListExtentsReply& source, const ReadPlan& local,
-                                 std::vector<Extent>& missing) const {
+                          std::vector<Extent>& missing) const {
     const uint64_t end = local.offset + local.length;
     const std::vector<Extent> extents = GetExtents(local);
     WriteRecord record{.object = local.object};
     for (const Extent& extent : FindNewerExtents(ClipExtents(source.lost_extents, end), extents)) {
       record.pieces.push_back({extent});
     }
-    const std::vector<Extent> offered = RemoveEvictedExtents(
-        ClipExtents(FindNewerExtents(source.extents, source.lost_extents), end), GetStore().ListEvictions(local.object));
+    const std::vector<Extent> offered =
+        RemoveEvictedExtents(ClipExtents(FindNewerExtents(source.extents, source.lost_extents), end),
+                             GetStore().ListEvictions(local.object));
     for (const Extent& extent : FindNewerExtents(offered, FindNewerExtents(extents, GetLostExtents(local)))) {
       if (extent.is_hole) {
         record.pieces.push_back({extent});

@@ -28,8 +28,8 @@ Result<void> CheckReadBase(const GroupInfo& group, const ObjectTarget& target, c
 Result<void> CheckWriteBase(const GroupInfo& group, const WriteRequest& request,
                             const std::optional<EvictionRecord>& eviction) {
   FAIRFS_RETURN_IF_ERROR(CheckBase(group, request.target, eviction ? eviction->base : BaseId{}));
-  // With the lowest limit, the client has checked the holes of the base. Any other limit needs versions, which
-  // a base lacks, so the client must query a new one.
+  // With the lowest limit, the client has checked the holes of the base. Any other limit needs versions,
+  // which a base lacks, so the client must query a new one.
   const Version limit = request.version_limit.value_or(Version());
   if (!eviction || limit == Version() || eviction->version < limit) return {};
   return MakeError(ErrorCode::kStaleGeneration, "offset {} of file {} has migrated since its version_limit",
@@ -86,7 +86,8 @@ Coroutine AppendEviction(std::shared_ptr<GroupContext> group, JobId job, EvictEx
   });
   if (!loaded) co_return done(ForwardError(loaded));
   if (!group->IsSynced())
-    group->disk.copy_histories[group->info.id].RecordAddition(group->disk.GetStore().FindObject(record.object));
+    group->disk.copy_histories[group->info.id].RecordAddition(
+        group->disk.GetStore().FindObject(record.object));
   group->AppendRecord(job, record, Buffer(), std::move(done));
 }
 

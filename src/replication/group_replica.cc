@@ -285,8 +285,9 @@ Result<DataEndReply> GroupReplica::GetDataEnd(const ObjectTarget& target) const 
       /*is_absent=*/!summary,
       GetObjectGeneration(target.object),
       IsFromBeforeRestore(target.object) ? group_->disk.GetStore().GetUndeletionStamp(target.object.file) : 0,
-      summary ? summary->digest : 0, summary ? summary->data_bytes : 0,
-/*has_evictions=*/!group_->disk.GetStore().ListEvictions(target.object).empty()};
+      summary ? summary->digest : 0,
+      summary ? summary->data_bytes : 0,
+      /*has_evictions=*/!group_->disk.GetStore().ListEvictions(target.object).empty()};
 }
 
 bool GroupReplica::ShouldRedirect(const ReadRequest& request) const {
@@ -323,7 +324,8 @@ void GroupReplica::StartRead(const ReadRequest& request, bool is_repaired, Reply
                           CountDataBytes(*plan) == request.length && !MayHaveMoved(*plan))) {
           return done(ForwardError(checked));
         }
-        if (const Result<void> known = plan ? CheckReadBase(group_->info, request.target, *plan) : checked; !known)
+        if (const Result<void> known = plan ? CheckReadBase(group_->info, request.target, *plan) : checked;
+            !known)
           return done(ForwardError(known));
         if (ShouldRedirect(request)) return done(WithPayload<ReadReply>{{.is_redirected = true}});
         if (plan) return ServePlan(request, std::move(*plan), is_repaired, std::move(done));
@@ -389,16 +391,22 @@ void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_
   std::vector<ByteRange> unwritten_ranges;
   if (data_length != request.length && request.target.known_base != BaseId{})
     unwritten_ranges = ListUnwrittenRanges(plan);
+  if (!unwritten_ranges.empty() && unwritten_ranges.front() == ByteRange{request.offset, end}) {
+    return done(WithPayload<ReadReply>{{.valid_length = static_cast<uint32_t>(valid_end - request.offset),
+                                        .hole_end = static_cast<uint32_t>(hole_end - request.offset),
+                                        .unwritten_ranges = std::move(unwritten_ranges)}});
+  }
   ReadInBatches(
       group_->disk.storage, request.tag, std::move(plan), request.streaming_unit,
-      [self = shared_from_this(), request, is_repaired, valid_end, hole_end, unwritten_ranges = std::move(unwritten_ranges),
+      [self = shared_from_this(), request, is_repaired, valid_end, hole_end,
+       unwritten_ranges = std::move(unwritten_ranges),
        done = std::move(done)](Result<ServedRead> read) mutable {
         if (read) {
           ReadReply reply{.receipt = read->receipt,
-                                .valid_length = static_cast<uint32_t>(valid_end - request.offset),
-                                .checksum = ComputeChecksum(read->data.view()),
-                                .hole_end = static_cast<uint32_t>(hole_end - request.offset),
-.unwritten_ranges = std::move(unwritten_ranges)};
+                          .valid_length = static_cast<uint32_t>(valid_end - request.offset),
+                          .checksum = ComputeChecksum(read->data.view()),
+                          .hole_end = static_cast<uint32_t>(hole_end - request.offset),
+                          .unwritten_ranges = std::move(unwritten_ranges)};
           return done(WithPayload<ReadReply>{std::move(reply), std::move(read->data)});
         }
         if (read.error().code == ErrorCode::kCorrupt && !is_repaired)

@@ -57,8 +57,9 @@ Coroutine GroupReplica::SnapshotObject(SnapshotObjectRequest request, Callback<S
         [&](auto resume) { PlanRange(group->disk, object, /*offset=*/0, /*length=*/0, std::move(resume)); });
     if (self.expired()) co_return done(group->MakeRetiredError());
     if (!loaded) co_return done(MakeError(ErrorCode::kUnavailable, "{}", loaded.error().message));
-    const Result<Version> version = co_await AwaitCallback<Version>(
-        [&](auto resume) { pipeline_->ReserveVersion(object, {offset, range.end}, std::move(resume)); });
+    const Result<Version> version = co_await AwaitCallback<Version>([&](auto resume) {
+      pipeline_->ReserveVersion(object, {offset, range.end}, std::move(resume));
+    });
     checked = version ? CheckReadable(request.target) : ForwardError(version);
     if (checked) checked = CheckHistoryIsFinal();
     if (!checked) co_return done(ForwardError(checked));
@@ -87,7 +88,8 @@ void GroupReplica::EvictExtents(const EvictExtentsRequest& request, Callback<Evi
   const size_t count = request.objects.size();
   Result<void> checked = CheckActivePrimary();
   if (checked && count > kMaxEvictionsPerRequest)
-    checked = MakeError(ErrorCode::kLimitExceeded, "object count {} exceeds {}", count, kMaxEvictionsPerRequest);
+    checked =
+        MakeError(ErrorCode::kLimitExceeded, "object count {} exceeds {}", count, kMaxEvictionsPerRequest);
   for (size_t index = 0; checked && index < count; ++index)
     checked = ValidateEviction(request.objects[index].record);
   if (!checked) return done(ForwardError(checked));
@@ -102,8 +104,9 @@ void GroupReplica::EvictExtents(const EvictExtentsRequest& request, Callback<Evi
                         next({});
                       });
   };
-  RunConcurrentLoop(count, kMaxEvictionsPerRequest, std::move(evict),
-                    [reply, done = std::move(done)](const Result<void>&) mutable { done(std::move(*reply)); });
+  RunConcurrentLoop(
+      count, kMaxEvictionsPerRequest, std::move(evict),
+      [reply, done = std::move(done)](const Result<void>&) mutable { done(std::move(*reply)); });
 }
 
 // The primary goes first, so a backfill can tell a live record from one that only its disk has. Meanwhile a
@@ -160,7 +163,8 @@ Coroutine GroupReplica::SendEviction(DiskId member, EvictExtentsRecord record, C
 
 Coroutine GroupReplica::StoreEviction(EvictExtentsRecord record, Callback<EmptyReply> done) {
   const std::shared_ptr<GroupReplica> self = shared_from_this();
-  if (const Result<void> valid = ValidateEviction(record.eviction); !valid) co_return done(ForwardError(valid));
+  if (const Result<void> valid = ValidateEviction(record.eviction); !valid)
+    co_return done(ForwardError(valid));
   const Result<void> stored = co_await AwaitCallback<void>(
       [&](auto resume) { AppendEviction(group_, kUrgentJob, record, std::move(resume)); });
   if (stored) co_return done(EmptyReply{});

@@ -78,8 +78,7 @@ Result<void> CheckSenderIdentity(const ClusterMap& map, const FileSystemIdentity
 template <typename Request>
 bool ClearRelayFlag(Request& request) {
   if constexpr (Request::kAccess == Access::kAnyPeer) return std::exchange(request.target.is_relayed, false);
-  if constexpr (requires { request.is_relayed; })
-    return std::exchange(request.is_relayed, false);
+  if constexpr (requires { request.is_relayed; }) return std::exchange(request.is_relayed, false);
   return false;
 }
 
