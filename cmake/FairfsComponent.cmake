@@ -34,6 +34,18 @@ function(fairfs_check_includes)
   endforeach()
 endfunction()
 
+# Removes from the list `variable` the test sources that use no second thread. Those run on the single-threaded fakes,
+# where ThreadSanitizer has nothing to find. See journal/ci-time.md.
+function(fairfs_keep_threaded_tests variable)
+  foreach(source IN LISTS ${variable})
+    file(STRINGS ${source} matches REGEX "[Tt]hread|EventLoop|[Rr]ocks|loop_test_support|test_processes")
+    if(NOT matches)
+      list(REMOVE_ITEM ${variable} ${source})
+    endif()
+  endforeach()
+  set(${variable} ${${variable}} PARENT_SCOPE)
+endfunction()
+
 # Defines the static library fairfs_<name> from the sources in the current directory, and the test
 # program <name>_test from its *_test.cc files. Files named *_main.cc are left to the caller.
 function(fairfs_add_component name)
@@ -41,6 +53,9 @@ function(fairfs_add_component name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
   list(FILTER sources EXCLUDE REGEX "_(test|main)\\.cc$")
+  if(FAIRFS_SANITIZE STREQUAL thread)
+    fairfs_keep_threaded_tests(test_sources)
+  endif()
 
   add_library(fairfs_${name} STATIC ${sources})
   target_include_directories(fairfs_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)

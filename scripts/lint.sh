@@ -8,5 +8,5 @@ git ls-files -z '*.py' | xargs -0 /usr/bin/python3 -m flake8
 git ls-files -z '*.py' ':!tests' | xargs -0 -r /usr/bin/python3 -m mypy --ignore-missing-imports
 /usr/bin/python3 -m mypy --ignore-missing-imports --disallow-untyped-defs tests/harness
 # The largest files start first, so that no core works alone at the end.
-git ls-files -z '*.cc' | xargs -0 ls -S | xargs -n 1 -P "$(nproc)" clang-tidy -p build --quiet 2>&1 |
+git ls-files -z '*.cc' | xargs -0 ls -S | xargs -n 1 -P "$(nproc)" clang-tidy-22 -p build --quiet 2>&1 |
   sed '/warnings\? generated\.$/d'
