@@ -212,7 +212,7 @@ Result<void> RestartMetadataLog(AdminClient& client) {
                      "the metadata directories hold different logs; stop the metadata servers that missed "
                      "the last restore, and repeat this command");
   }
-  const auto no_metadata_error =
+  auto no_metadata_error =
       MakeError(ErrorCode::kNotFound, "no metadata server that answers has any metadata; restore a backup");
   if (!state.may_have_metadata && !state.has_waiting_log) return no_metadata_error;
   AcceptMetadataLossRequest request{((state.witnessed_index >> kRestartIndexShift) + 1)

@@ -130,7 +130,7 @@ std::optional<FileAttributes> DirectoryTracker::FindRemovedAttributes(FileId fil
 }
 
 std::function<void()> DirectoryTracker::AddTimeout(Duration timeout, Task done) {
-  const auto finish = [pending = std::make_shared<Task>(std::move(done))] {
+  auto finish = [pending = std::make_shared<Task>(std::move(done))] {
     if (*pending) std::exchange(*pending, nullptr)();
   };
   executor_.ScheduleAfter(timeout, finish);

@@ -50,6 +50,7 @@ TEST(ReadPredictorTest, PredictsConsecutiveReadsOfAnyLengths) {
 
 TEST(ReadPredictorTest, PredictsInterleavedPiecesWithoutTheGaps) {
   std::vector<ByteRange> reads;
+  reads.reserve(1000);
   for (uint64_t index = 0; index < 1000; ++index)
     reads.push_back({index * 32 * 47'008, (index * 32 + 1) * 47'008});
   const Outcome outcome = ReplayReads(reads);

@@ -279,6 +279,7 @@ TEST_F(FileTest, LastSegmentsArePagedBackwards) {
     const FileView view = other.Call(request).value();
     EXPECT_FALSE(view.capability.is_readable);
     std::vector<uint32_t> indexes;
+    indexes.reserve(view.segments.size());
     for (const SegmentLayout& layout : view.segments) indexes.push_back(layout.index);
     return indexes;
   };

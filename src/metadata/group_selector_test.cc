@@ -81,6 +81,7 @@ TEST_F(GroupSelectorTest, LargeMapStoresNeitherUnregisteredServersNorDrainedList
 TEST_F(GroupSelectorTest, PinnedGroupsShareListsAndThenStopBeforeTheMapOverflows) {
   map_.disks[1].server = ServerId{1};
   std::vector<ServerId> servers;
+  servers.reserve(1000);
   for (uint32_t index = 0; index < 1000; ++index) servers.push_back(ServerId{index});
   const auto add_groups = [&](size_t count) {
     for (size_t index = 0; index < count; ++index) {

@@ -307,6 +307,7 @@ Result<ListReply> ListDirectory(Operation& operation, const ListRequest& request
                   .parent = directory->parent,
                   .is_last_page = page.next_cookie == kEndCookie};
   std::vector<FileId> files;
+  files.reserve(page.rows.size());
   for (const Row<FileId>& row : page.rows) files.push_back(row.record);
   RequireInodes(transaction, files);
   for (const auto& [key, file] : page.rows) {

@@ -58,6 +58,7 @@ class PageScanner {
     if (parameters_.action == ScanAction::kAssignProject)
       FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation_));
     std::vector<FileId> files;
+    files.reserve(parameters_.ranges.size());
     for (const DirectoryRange& range : parameters_.ranges) files.push_back(range.directory);
     RequireInodes(transaction_, files);
 

@@ -32,6 +32,7 @@ std::vector<GroupInfo> BackgroundRebalancer::PlanChanges(const ClusterMap& map, 
     return {};
   }
   std::vector<uint64_t> group_bytes;
+  group_bytes.reserve(map.groups.size());
   for (const GroupInfo& group : map.groups)
     group_bytes.push_back(
         monitor.GetStoredGroup(map.disks[group.members.front().disk.value], group.id).byte_count);

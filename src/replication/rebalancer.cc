@@ -82,6 +82,7 @@ std::vector<ChangeGroupRequest> PlanMoves(const ClusterMap& map, const std::vect
                                           double tolerance, PinnedGroups pinned_groups) {
   const std::vector<bool> has_drained_list = FindDrainedLists(map);
   std::vector<DiskFill> fills;
+  fills.reserve(map.disks.size());
   for (const DiskInfo& disk : map.disks) fills.push_back({&disk});
   for (const GroupInfo& group : map.groups) {
     for (const GroupMember& member : group.members) {

@@ -156,6 +156,7 @@ TEST_F(TcpTransportTest, ConcurrentCallsOfMixedSizesGetTheirOwnReplies) {
   size_t reply_count = 0;
   // Generated first: under a sanitizer this takes longer than the connect timeout.
   std::vector<Message> requests;
+  requests.reserve(kCallCount);
   for (size_t index = 0; index < kCallCount; ++index) {
     requests.push_back({kEcho, GenerateBytes(random() % (1 << random() % 17), index),
                         Buffer::CopyFrom(GenerateBytes(random() % (1 << random() % 21), ~index))});

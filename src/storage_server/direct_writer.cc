@@ -23,6 +23,7 @@ auto ChooseWrite(JobState& job) {
 
 Service DirectWriter::ServeJob(JobState& job) {
   const auto position = ChooseWrite(job);
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): outlives the erasure of `position`.
   const std::shared_ptr<DirectWrite> write = *position;
   const uint64_t offset = write->submitted_bytes;
   const DiskRange range{write->address + offset,
