@@ -5,6 +5,7 @@
 
 #include "common/parse.h"
 #include "metadata/append_state.h"
+#include "metadata/bases.h"
 #include "metadata/buffer_grants.h"
 #include "metadata/cluster_state.h"
 #include "metadata/operations.h"
@@ -23,26 +24,17 @@ constexpr uint32_t kOpenReplySegmentCount = 3;
 // The capability grants what `handle` does.
 FileView BuildView(Operation& operation, const Inode& inode, const HandleRecord& handle,
                    std::vector<SegmentLayout> segments) {
-  for (SegmentLayout& layout : segments) {
-    operation.mover.HideUnfinishedMove(inode.GetId(), layout);
-    layout.map_version = operation.cluster.committed_map().version;
-  }
-  FileView view{.attributes = inode.GetAttributes(),
-                .generation = inode.generation,
-                .segment_size = inode.segment_size,
-                .segments = std::move(segments),
-                .capability = {.file = inode.GetId(),
-                               .job = MakeJobId(operation.context.job),
-                               .uid = operation.credentials().uid,
-                               .is_readable = handle.is_readable,
-                               .is_writable = handle.is_writable,
-                               .expiry_time = operation.transaction.time() + kCapabilityLifetime},
-                .lost_generations = inode.lost_generations,
-                .zero_truncation_count = inode.zero_truncation_count,
-                .lost_ranges = inode.lost_ranges,
-                .append_floor = inode.append_floor};
-  if (operation.sign_capability) operation.sign_capability(view.capability);
-  return view;
+  for (SegmentLayout& layout : segments) PrepareLayout(operation, inode, layout);
+  return FileView{
+      .attributes = inode.GetAttributes(),
+      .generation = inode.generation,
+      .segment_size = inode.segment_size,
+      .segments = std::move(segments),
+      .capability = BuildCapability(operation, {inode.GetId(), handle.is_readable, handle.is_writable}),
+      .lost_generations = inode.lost_generations,
+      .zero_truncation_count = inode.zero_truncation_count,
+      .lost_ranges = inode.lost_ranges,
+      .append_floor = inode.append_floor};
 }
 
 // Whether a leader has issued `capability` to the caller for a handle of `file`, and it has not expired.
@@ -187,6 +179,8 @@ Result<SegmentLayout> AllocateSegment(Operation& operation, Inode& inode, uint32
   Result<SegmentLayout> layout =
       operation.cluster.AllocateLayout(MakeJobId(operation.context.job), inode, index, write_size);
   if (!layout) return layout;
+  // Its objects may have eviction records from before a truncation.
+  if (inode.MayHaveEvictions()) layout->bases.floor = GetLastBaseId(transaction);
   SetChargedBytes(transaction, inode, charged_bytes);
   StoreSegment(transaction, inode, *layout);
   return layout;
@@ -256,6 +250,22 @@ Result<Inode> OpenExistingFile(Operation& operation, Inode inode, const OpenRequ
 
 }  // namespace
 
+void PrepareLayout(Operation& operation, const Inode& inode, SegmentLayout& layout) {
+  operation.mover.HideUnfinishedMove(inode.GetId(), layout);
+  layout.map_version = operation.cluster.committed_map().version;
+}
+
+Capability BuildCapability(Operation& operation, const HandleRecord& handle) {
+  Capability capability{.file = handle.file,
+                        .job = MakeJobId(operation.context.job),
+                        .uid = operation.credentials().uid,
+                        .is_readable = handle.is_readable,
+                        .is_writable = handle.is_writable,
+                        .expiry_time = operation.transaction.time() + kCapabilityLifetime};
+  if (operation.sign_capability) operation.sign_capability(capability);
+  return capability;
+}
+
 Result<void> WaitForAudit(Operation& operation, const Inode& inode) {
   if (!inode.NeedsAudit()) return {};
   FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(inode));
@@ -304,7 +314,10 @@ Result<OpenReply> Execute(Operation& operation, const OpenRequest& request) {
   if (request.is_writable)
     RecordWriterUid(operation, *inode, request.reopen_capability && !request.will_prepare_write);
   ++inode->handle_count;
-  if (request.is_writable) ++inode->writer_count;
+  if (request.is_writable) {
+    ++inode->writer_count;
+    inode->writer_job = MakeJobId(operation.context.job);
+  }
   StoreInode(transaction, *inode);
   const RequestId& id = operation.context.id;
   HandleRecord handle{inode->GetId(), request.is_readable, request.is_writable};

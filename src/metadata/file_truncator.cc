@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "metadata/inodes.h"
+#include "metadata/bases.h"
 
 namespace fairfs {
 namespace {
@@ -23,13 +23,7 @@ std::vector<GroupId> ListAffectedGroups(const SegmentLayout& layout, uint64_t se
   // leader for the size. One unit is always included, whose generation shows the truncation to an audit.
   const ByteRange segment = GetSegmentRange(layout.index, segment_size);
   const uint64_t begin = AlignDown(std::max(segment.begin, record.size), layout.stripe_unit);
-  const uint64_t end = std::clamp(*record.old_size, begin + 1, segment.end);
-  if ((end - begin) / layout.stripe_unit >= layout.targets.size()) return ListLayoutGroups(layout);
-  const StripeMap map(layout);
-  std::set<GroupId> groups;
-  for (uint64_t offset = begin; offset < end; offset += layout.stripe_unit)
-    groups.insert(map.GetGroup(offset));
-  return {groups.begin(), groups.end()};
+  return ListRangeGroups(layout, {begin, std::clamp(*record.old_size, begin + 1, segment.end)});
 }
 
 }  // namespace
@@ -142,23 +136,24 @@ bool FileTruncator::RecordTruncatedSegments(FileId file, const std::vector<uint3
   TruncationRecord record = transaction.Get<TruncationRecord>(key).value_or(TruncationRecord());
   Result<Inode> inode = LoadInode(transaction, file);
   for (const uint32_t index : indexes) {
-    if (inode && index != 0 && GetSegmentRange(index, inode->segment_size).begin >= record.size) {
+    if (!inode) break;
+    TruncateSegmentBases(transaction, *inode, index, record.size);
+    if (index != 0 && GetSegmentRange(index, inode->segment_size).begin >= record.size)
       transaction.Erase(MakeKey(Table::kSegment, file, index));
-    }
   }
-  if (indexes.size() == kSegmentsPerStep) {
+  const bool is_complete = indexes.size() < kSegmentsPerStep;
+  if (is_complete) {
+    transaction.Erase(std::move(key));
+  } else {
     record.end_index = indexes.back();
     transaction.Put(std::move(key), record);
-    transaction.Submit();
-    return false;
   }
-  transaction.Erase(std::move(key));
   if (inode) {
-    inode->is_truncating = false;
+    inode->is_truncating = !is_complete;
     StoreInode(transaction, *inode);
   }
   transaction.Submit();
-  return true;
+  return is_complete;
 }
 
 void FileTruncator::TruncateIfUnused(const ObjectId& object) {

@@ -186,7 +186,8 @@ void ReleaseHandle(Transaction& transaction, std::string key, const HandleRecord
 std::vector<SegmentLayout> LoadSegments(Transaction& transaction, const Inode& inode, uint64_t first_index,
                                         uint64_t end_index, size_t max_count, ScanOrder order) {
   std::vector<SegmentLayout> segments;
-  const uint64_t first_later_index = std::max<uint64_t>(first_index, inode.move_generation == 0 ? 1 : 0);
+  const uint64_t first_later_index =
+      std::max<uint64_t>(first_index, inode.move_generation == 0 && !inode.has_bases ? 1 : 0);
   const auto make_key = [&](uint64_t index) { return MakeKey(Table::kSegment, inode.GetId(), index); };
   if (inode.has_later_segments && first_later_index < end_index) {
     if (end_index - first_index <= max_count && order == ScanOrder::kAscending) {
@@ -212,10 +213,19 @@ std::vector<SegmentLayout> LoadSegments(Transaction& transaction, const Inode& i
   return segments;
 }
 
+std::optional<SegmentLayout> LoadSegment(Transaction& transaction, const Inode& inode, uint32_t index) {
+  std::vector<SegmentLayout> segments =
+      LoadSegments(transaction, inode, index, uint64_t{index} + 1, 1, ScanOrder::kAscending);
+  if (segments.empty()) return std::nullopt;
+  return std::move(segments.front());
+}
+
 void StoreSegment(Transaction& transaction, Inode& inode, const SegmentLayout& layout) {
+  const bool has_bases = layout.bases != SegmentBases();
+  inode.has_bases |= has_bases;
   if (layout.index == 0 && layout.generation == 0) {
     inode.first_segment = {layout.index, layout.stripe_unit, layout.seed, layout.targets};
-    return;
+    if (!has_bases) return;
   }
   inode.has_later_segments = true;
   transaction.Put(MakeKey(Table::kSegment, inode.GetId(), layout.index), layout);

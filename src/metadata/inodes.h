@@ -41,6 +41,7 @@ void ReleaseHandle(Transaction& transaction, std::string key, const HandleRecord
 // Returns the segments of `inode` with indexes in [first_index, end_index).
 std::vector<SegmentLayout> LoadSegments(Transaction& transaction, const Inode& inode, uint64_t first_index,
                                         uint64_t end_index, size_t max_count, ScanOrder order);
+std::optional<SegmentLayout> LoadSegment(Transaction& transaction, const Inode& inode, uint32_t index);
 // The caller stores `inode`.
 void StoreSegment(Transaction& transaction, Inode& inode, const SegmentLayout& layout);
 

@@ -14,6 +14,7 @@ constexpr uint64_t kFileIdsPerSecond = 1 << 17;
 constexpr uint64_t kMaxFileIdFloor = uint64_t{15} << 44;  // The mount has 48 bits, which last for 68 years.
 constexpr uint64_t kMinFileIdSkip = 1 << 24;
 constexpr uint64_t kMaxFileIdSkip = 1 << 28;
+constexpr uint64_t kBaseIdsPerSecond = 1 << 20;
 constexpr uint64_t kGenerationsPerSecond = 1 << 20;
 constexpr uint64_t kVersionsPerSecond = 1 << 20;
 constexpr uint64_t kEpochsPerSecond = 2;
@@ -45,16 +46,20 @@ Result<std::string> UpdateRecord(std::string_view value, Update update) {
 
 }  // namespace
 
-void SkipIssuedFileIds(Transaction& transaction, Executor& executor) {
+void SkipIssuedIds(Transaction& transaction, Executor& executor) {
   Counters counters = transaction.Get<Counters>(MakeKey(Table::kCounters)).value_or(Counters());
   const bool is_new = counters.next_file_id == kRootInode + 1;
   const uint64_t floor = ComputeFloor(executor.GetWallTime(), kFileIdsPerSecond);
+  uint64_t skip_count = 0;
   if (floor > counters.next_file_id && floor < kMaxFileIdFloor) {
     counters.next_file_id = floor;
   } else {
     // This leader's clock or an earlier leader's is wrong. A random skip makes a collision improbable.
-    counters.next_file_id += kMinFileIdSkip + executor.GenerateRandom() % (kMaxFileIdSkip - kMinFileIdSkip);
+    skip_count = kMinFileIdSkip + executor.GenerateRandom() % (kMaxFileIdSkip - kMinFileIdSkip);
+    counters.next_file_id += skip_count;
   }
+  counters.last_base_id.value = std::max(counters.last_base_id.value + skip_count,
+                                         ComputeFloor(executor.GetWallTime(), kBaseIdsPerSecond));
   if (is_new) counters.first_file_id = counters.next_file_id;
   transaction.Put(MakeKey(Table::kCounters), counters);
 }

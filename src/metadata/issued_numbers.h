@@ -14,8 +14,9 @@ namespace fairfs {
 
 class Transaction;
 
-// Runs at the start of every term, because a leader cannot know whether the log has been rolled back.
-void SkipIssuedFileIds(Transaction& transaction, Executor& executor);
+// Raises the next file id and base id. Runs at the start of every term, because a leader cannot know whether
+// the log has been rolled back.
+void SkipIssuedIds(Transaction& transaction, Executor& executor);
 
 // Returns the record `value` of `key` with its other numbers raised. A replica group is also detached from
 // its disks, and a session expires. Fails if `now` is too early to yield a higher number.

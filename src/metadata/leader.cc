@@ -109,10 +109,11 @@ Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, L
       trimmer_(trimmer),
       auditor_(state_, transport, cluster_, trimmer, reclaimer_,
                [this](FileId file) { ResumeBlockedRequests(file); }),
+      migrations_(state_, transport, cluster_),
       disk_witness_(executor, transport, replica, poller, cluster_.committed_map()) {
   Transaction transaction(state_);
   CreateRootIfMissing(transaction);
-  SkipIssuedFileIds(transaction, executor);
+  SkipIssuedIds(transaction, executor);
   transaction.Submit();
   leases_.buffer_grants().SetReleaseObserver(
       lifetime_.Guard([this](FileId file) { ResumeBlockedRequests(file); }));
@@ -352,6 +353,7 @@ void Leader::HandleCommit(const WriteSet& writes) {
   cluster_.HandleCommit(writes);
   jobs_.HandleCommit(writes);
   reclaimer_.HandleCommit(writes);
+  migrations_.attempts().HandleCommit(writes);
   queue_.SetJobTable(jobs_.GetTable());
   queue_.StartNextBatch();
   ScheduleExecution();

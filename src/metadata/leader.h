@@ -8,6 +8,7 @@
 #include "metadata/job_activity.h"
 #include "metadata/job_registry.h"
 #include "metadata/log_trimmer.h"
+#include "metadata/migration_table.h"
 #include "metadata/object_reclaimer.h"
 #include "metadata/operation.h"
 #include "metadata/quota_recounter.h"
@@ -87,6 +88,7 @@ class Leader {
   const ReplicaPoller& poller_;
   const LogTrimmer& trimmer_;
   RestoreAuditor auditor_;
+  MigrationTable migrations_;
   DiskWitness disk_witness_;
   ReportClock report_clock_{state_, poller_.EstimateReportTime()};
 

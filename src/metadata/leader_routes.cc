@@ -15,6 +15,8 @@ absl::flat_hash_map<MessageType, Leader::Route> Leader::BuildRoutes() {
           Result<typename Request::Reply> reply;
           if constexpr (requires { leader.leases_.Execute(operation, *request); }) {
             reply = leader.leases_.Execute(operation, *request);
+          } else if constexpr (requires { leader.migrations_.Execute(operation, *request); }) {
+            reply = leader.migrations_.Execute(operation, *request);
           } else if constexpr (requires { Execute(operation, *request); }) {
             reply = Execute(operation, *request);
           } else if constexpr (requires { Execute(operation, *request, leader.sessions_.append_leases()); }) {
@@ -31,17 +33,18 @@ absl::flat_hash_map<MessageType, Leader::Route> Leader::BuildRoutes() {
 
 const Leader::Route* Leader::FindRoute(MessageType type) {
   static const auto routes = BuildRoutes<
-      AcquireLeaseRequest, AcquireAccessRequest, DrainWritesRequest, SetBufferingRequest, LookUpRequest,
-      LeasedListRequest, StatRequest, MakeNodeRequest, RemoveRequest, RenameRequest, LinkRequest,
-      ReadLinkRequest, SetAttributesRequest, ListRequest, GetExtendedAttributeRequest,
-      SetExtendedAttributeRequest, ListExtendedAttributesRequest, GetLayoutPolicyRequest,
-      SetLayoutPolicyRequest, OpenRequest, CloseRequest, TruncateRequest, GetSegmentsRequest,
-      GetLastSegmentsRequest, MoveSegmentRequest, SetLockRequest, ReserveAppendRequest, SettleAppendsRequest,
-      TestLockRequest, CheckExecutionRequest, KeepAliveRequest, CloseSessionRequest, SetJobRequest,
-      RemoveJobRequest, SetAccountRequest, ListJobsRequest, GetUsageRequest, GetClusterStatusRequest,
-      SetDiskModeRequest, ChangeGroupRequest, AttachGroupsRequest, AdoptDiskRequest, SetQuotaRequest,
-      ListQuotasRequest, RemoveQuotaRequest, GetPathUsageRequest, RecordAccessRequest, FindDataRangesRequest,
-      PreviewScanRequest, ApplyScanRequest, JobActivityRequest, ListLocksRequest>();
+      ClaimSegmentRequest, RenewClaimRequest, BeginAttemptRequest, CommitAttemptRequest, ReleaseClaimRequest,
+      ListMigratableSegmentsRequest, AcquireLeaseRequest, AcquireAccessRequest, DrainWritesRequest,
+      SetBufferingRequest, LookUpRequest, LeasedListRequest, StatRequest, MakeNodeRequest, RemoveRequest,
+      RenameRequest, LinkRequest, ReadLinkRequest, SetAttributesRequest, ListRequest,
+      GetExtendedAttributeRequest, SetExtendedAttributeRequest, ListExtendedAttributesRequest,
+      GetLayoutPolicyRequest, SetLayoutPolicyRequest, OpenRequest, CloseRequest, TruncateRequest,
+      GetSegmentsRequest, GetLastSegmentsRequest, MoveSegmentRequest, SetLockRequest, ReserveAppendRequest,
+      SettleAppendsRequest, TestLockRequest, CheckExecutionRequest, KeepAliveRequest, CloseSessionRequest,
+      SetJobRequest, RemoveJobRequest, SetAccountRequest, ListJobsRequest, GetUsageRequest,
+      GetClusterStatusRequest, SetDiskModeRequest, ChangeGroupRequest, AttachGroupsRequest, AdoptDiskRequest,
+      SetQuotaRequest, ListQuotasRequest, RemoveQuotaRequest, GetPathUsageRequest, RecordAccessRequest,
+      FindDataRangesRequest, PreviewScanRequest, ApplyScanRequest, JobActivityRequest, ListLocksRequest>();
   const auto route = routes.find(type);
   return route == routes.end() ? nullptr : &route->second;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/bases.h"
 #include "protocol/storage_messages.h"
 
 namespace fairfs {
@@ -171,13 +172,18 @@ void ObjectReclaimer::PurgeSegmentRecords() {
   size_t budget = kSegmentsPerPurgeStep;
   while (budget != 0 && !purge_ranges_.empty()) {
     KeyRange& range = purge_ranges_.front();
-    const std::vector<KeyValue> entries = transaction.ScanValues(range, budget);
-    for (const KeyValue& entry : entries) transaction.Erase(entry.key);
+    const FileId file{GetKeyInteger(range.begin, 0)};
+    std::vector<Row<SegmentLayout>> entries = transaction.Scan<SegmentLayout>(range, budget);
+    for (auto& [key, layout] : entries) {
+      transaction.Erase(key);
+      for (BaseRecord& base : layout.bases.bases)
+        RetireBase(transaction, file, layout.index, std::move(base));
+    }
     budget -= entries.size();
     if (budget == 0) {
       range.begin = entries.back().key;
     } else {
-      transaction.Erase(MakeKey(Table::kDeletion, GetKeyInteger(range.begin, 0)));
+      transaction.Erase(MakeKey(Table::kDeletion, file));
       purge_ranges_.pop_front();
       --deletion_count_;
       --budget;

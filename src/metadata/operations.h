@@ -43,6 +43,10 @@ Result<TruncateReply> Execute(Operation& operation, const TruncateRequest& reque
 Result<FileView> Execute(Operation& operation, const GetSegmentsRequest& request);
 Result<FileView> Execute(Operation& operation, const MoveSegmentRequest& request);
 Result<FileView> Execute(Operation& operation, const GetLastSegmentsRequest& request);
+// Must be applied to each layout that leaves the leader.
+void PrepareLayout(Operation& operation, const Inode& inode, SegmentLayout& layout);
+// Grants the caller what `handle` does.
+Capability BuildCapability(Operation& operation, const HandleRecord& handle);
 // Fails, and lets the request wait, until RestoreAuditor has compared a restored file with its disks.
 Result<void> WaitForAudit(Operation& operation, const Inode& inode);
 // Returns kStaleHandle unless the caller's session has this handle for `file`.

@@ -20,6 +20,7 @@ enum class Table : char {
   kDeletionWitnesses = 'W',  // group: vector<DiskId>; see deletion_witnesses.h
   kExpiredLocks = 'X',       // file: vector<ExpiredLocksRecord>, the earliest first
   kAppend = 'a',             // file: AppendRecord
+  kBase = 'b',               // base: BaseLocation, from its attempt until its chunks are deleted
   kCounters = 'c',           // Counters
   kDeletion = 'd',           // file: DeletionRecord
   kEntry = 'e',              // directory, cookie, name: FileId
@@ -29,13 +30,14 @@ enum class Table : char {
   kInode = 'i',              // file: Inode
   kLockHolder = 'k',         // client, file: FileId
   kLocks = 'l',              // file: vector<HeldLock>
+  kAttempt = 'm',            // file, segment, base: AttemptRecord
   kSession = 'n',            // client: SessionRecord
   kOtherLinks = 'o',    // file, directory: uint32_t, the file's names there besides that of Inode::parent
   kQuota = 'q',         // uid: QuotaRecord
   kGroupQuota = 'Q',    // gid: QuotaRecord
   kProjectQuota = 'P',  // directory: QuotaRecord
   kReply = 'r',         // client, sequence: ReplyRecord
-  kSegment = 's',       // file, index: SegmentLayout; for segment 0 only after a move
+  kSegment = 's',       // file, index: SegmentLayout; for segment 0 only after a move or with bases
   kTruncation = 't',    // file: TruncationRecord
   kBackupObject = 'u',  // file, backup id, segment, group: BackupObjectRecord
   kExtendedAttribute = 'x',  // file, name: string
@@ -49,14 +51,15 @@ constexpr bool IsScanned(Table table) {
   return table == Table::kEntry || table == Table::kHandle || table == Table::kLockHolder ||
          table == Table::kQuota || table == Table::kGroupQuota || table == Table::kProjectQuota ||
          table == Table::kSegment || table == Table::kExtendedAttribute || table == Table::kOtherLinks ||
-         table == Table::kFileHandle;
+         table == Table::kFileHandle || table == Table::kAttempt;
 }
 
 // Whether the leader acts on the table's writes when they commit.
 constexpr bool IsObserved(Table table) {
   return table == Table::kAccount || table == Table::kDisk || table == Table::kGroup ||
          table == Table::kJob || table == Table::kJobTableHeader || table == Table::kDeletion ||
-         table == Table::kTruncation || table == Table::kPastMembership || table == Table::kPool;
+         table == Table::kTruncation || table == Table::kPastMembership || table == Table::kPool ||
+         table == Table::kAttempt;
 }
 
 // The first fields of SegmentLayout.
@@ -148,6 +151,11 @@ struct Inode {
   bool may_have_expired_locks = false;  // In Table::kExpiredLocks.
   std::vector<DetachedAppend> detached_appends;
   PoolPolicy pools;
+  JobId writer_job;        // That last opened it for writing, and is charged for its migration. May be zero.
+  bool has_bases = false;  // A segment has had a base or a floor at some time.
+
+  // A restore may have lost its bases.
+  bool MayHaveEvictions() const { return has_bases || !lost_generations.empty(); }
 
   void ClearAppendFloor() {
     appending_clients.clear();
@@ -217,6 +225,14 @@ struct Counters {
   bool needs_audit = false;             // An inode may have Inode::needs_audit.
   Duration report_clock_offset{};       // See ReportClock.
   uint64_t attached_restore_stamp = 0;  // Of the last restore that was attached.
+  BaseId last_base_id;
+};
+
+struct BaseLocation {
+  static constexpr size_t kRequiredFieldCount = 2;
+
+  FileId file;
+  uint32_t segment = 0;
 };
 
 struct QuotaRecord {

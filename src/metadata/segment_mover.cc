@@ -49,13 +49,11 @@ constexpr size_t kMaxInexactRangeCount = 256;
 constexpr size_t kMaxMoveBytesForLoad = 32 * kKiB;
 constexpr size_t kMaxMoveBytesForSpace = 128 * kKiB;
 
-std::optional<SegmentLayout> LoadSegment(Transaction& transaction, const Result<Inode>& inode,
-                                         uint32_t index) {
+std::optional<SegmentLayout> LoadMovableSegment(Transaction& transaction, const Result<Inode>& inode,
+                                                uint32_t index) {
   if (!inode || inode->is_truncating) return std::nullopt;
-  std::vector<SegmentLayout> segments =
-      LoadSegments(transaction, *inode, index, uint64_t{index} + 1, 1, ScanOrder::kAscending);
-  if (segments.empty() || transaction.IsAborted()) return std::nullopt;
-  return std::move(segments.front());
+  std::optional<SegmentLayout> layout = LoadSegment(transaction, *inode, index);
+  return transaction.IsAborted() ? std::nullopt : std::move(layout);
 }
 
 bool HasRoomForMove(const SegmentLayout& layout, const MovePlan& plan) {
@@ -282,7 +280,7 @@ void SegmentMover::ReviewSegment(const GrowingObject& growing) {
   if (moves_.contains(key)) return;
   Transaction transaction(state_);
   const Result<Inode> inode = LoadInode(transaction, key.first);
-  const std::optional<SegmentLayout> layout = LoadSegment(transaction, inode, key.second);
+  const std::optional<SegmentLayout> layout = LoadMovableSegment(transaction, inode, key.second);
   if (!layout || inode->writer_count == 0) return;
   state.next_time += layout->targets.size() * kReviewIntervalPerGroup;
   const Result<DesiredPlacement>& desired = GetDesiredPlacement(inode->policy, inode->pools);
@@ -315,7 +313,7 @@ void SegmentMover::StartMove(SegmentKey key, MovePlan plan, bool is_exact) {
 void SegmentMover::LogGeneration(SegmentKey key) {
   Transaction transaction(state_);
   Result<Inode> inode = LoadInode(transaction, key.first);
-  std::optional<SegmentLayout> layout = LoadSegment(transaction, inode, key.second);
+  std::optional<SegmentLayout> layout = LoadMovableSegment(transaction, inode, key.second);
   Move& move = moves_.at(key);
   // A truncation visits only the layout's groups, and must find every sealed object.
   if (!layout || !std::ranges::includes(ListLayoutGroups(*layout), move.plan.sealed_groups))
@@ -367,7 +365,7 @@ void SegmentMover::LogMove(SegmentKey key) {
   review_states_[key] = {executor_.GetTime() + kReviewIntervalAfterMove};
   Transaction transaction(state_);
   Result<Inode> inode = LoadInode(transaction, key.first);
-  std::optional<SegmentLayout> layout = LoadSegment(transaction, inode, key.second);
+  std::optional<SegmentLayout> layout = LoadMovableSegment(transaction, inode, key.second);
   // After a truncation, clients have a generation that passes the seals.
   if (!layout || inode->generation > move.generation || move.sealed_groups.empty()) return;
 

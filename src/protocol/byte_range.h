@@ -12,4 +12,8 @@ struct ByteRange {
   friend bool operator==(const ByteRange&, const ByteRange&) = default;
 };
 
+constexpr bool AreOverlapping(ByteRange first, ByteRange second) {
+  return first.begin < second.end && second.begin < first.end;
+}
+
 }  // namespace fairfs

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <set>
 
 namespace fairfs {
 namespace {
@@ -74,6 +75,17 @@ std::vector<GroupId> ListLayoutGroups(const SegmentLayout& layout) {
   std::ranges::sort(groups);
   groups.erase(std::unique(groups.begin(), groups.end()), groups.end());
   return groups;
+}
+
+std::vector<GroupId> ListRangeGroups(const SegmentLayout& layout, ByteRange range) {
+  const uint64_t begin = AlignDown(range.begin, layout.stripe_unit);
+  if (!layout.moves.empty() || (range.end - begin) / layout.stripe_unit >= layout.targets.size())
+    return ListLayoutGroups(layout);
+  const StripeMap map(layout);
+  std::set<GroupId> groups;
+  for (uint64_t offset = begin; offset < range.end; offset += layout.stripe_unit)
+    groups.insert(map.GetGroup(offset));
+  return {groups.begin(), groups.end()};
 }
 
 GroupShares ComputeGroupShares(const SegmentLayout& layout) {

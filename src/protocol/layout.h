@@ -81,6 +81,8 @@ bool IsGenerationLost(uint64_t object_generation, const SegmentLayout& layout,
 
 // Returns the groups that may hold data of the segment, in order.
 std::vector<GroupId> ListLayoutGroups(const SegmentLayout& layout);
+// Returns the groups that may hold data of `range`, which lies inside the segment, in order.
+std::vector<GroupId> ListRangeGroups(const SegmentLayout& layout, ByteRange range);
 
 using GroupShares = std::vector<std::pair<GroupId, double>>;  // In order of group.
 

@@ -66,6 +66,14 @@ BaseId GetKnownBase(const SegmentBases& segment, uint64_t file_offset) {
   return base == nullptr ? segment.floor : base->id;
 }
 
+std::vector<BaseId> ListOverlappingBases(const SegmentBases& segment, ByteRange range) {
+  std::vector<BaseId> ids;
+  for (const BaseRecord& base : segment.bases) {
+    if (AreOverlapping(base.range, range)) ids.push_back(base.id);
+  }
+  return ids;
+}
+
 Result<std::vector<BaseRecord>> CommitBase(SegmentBases& segment, BaseRecord base) {
   if (base.id <= segment.floor) {
     return MakeError(ErrorCode::kStaleGeneration, "base {} is not above the segment's floor {}", base.id,

@@ -18,6 +18,9 @@ const BaseRecord* FindBase(const SegmentBases& segment, uint64_t file_offset);
 // Returns the id that a read or a conditional write at `file_offset` names.
 BaseId GetKnownBase(const SegmentBases& segment, uint64_t file_offset);
 
+// Returns the ids of the bases that overlap `range`, in order.
+std::vector<BaseId> ListOverlappingBases(const SegmentBases& segment, ByteRange range);
+
 // Adds the valid `base`, and returns the bases that it replaces. Changes nothing and fails if it has no data
 // or covers only part of another base, or if a truncation or an overlapping base is newer.
 Result<std::vector<BaseRecord>> CommitBase(SegmentBases& segment, BaseRecord base);
@@ -41,7 +44,7 @@ struct ObjectSnapshot {
   friend bool operator==(const ObjectSnapshot&, const ObjectSnapshot&) = default;
 };
 
-// Logged before the first chunk is written. Its key is `base.id`.
+// Logged before the first chunk is written.
 struct AttemptRecord {
   static constexpr size_t kRequiredFieldCount = 9;
 

@@ -36,7 +36,7 @@ TEST(FormatPinsTest, MetadataFormatIsUnchanged) {
                 ExpiredLocksRecord, SessionRecord, QuotaRecord, ReplyRecord, SegmentLayout, TruncationRecord,
                 MembershipRecord, PoolInfo>();
   pins.AddTypes<AppliedPosition, LogHead, LogEntryKind, StoredEntry, WitnessRecord, BackupFrameHeader>();
-  pins.AddTypes<CodeSetTable, SegmentBases, AttemptRecord>();
+  pins.AddTypes<CodeSetTable, SegmentBases, AttemptRecord, BaseLocation>();
   pins.AddBytes("value of a directory entry", Encode(FileId{0x0102}));
   pins.AddBytes("value of a file's groups", Encode(std::vector{GroupId{1}, GroupId{2}}));
   pins.AddBytes("value of deletion witnesses", Encode(std::vector{DiskId{1}, DiskId{2}}));

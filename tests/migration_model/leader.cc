@@ -3,14 +3,6 @@
 namespace fairfs::migration_model {
 namespace {
 
-std::vector<BaseId> ListOverlappingBases(const SegmentBases& segment, ByteRange range) {
-  std::vector<BaseId> ids;
-  for (const BaseRecord& base : segment.bases) {
-    if (AreOverlapping(base.range, range)) ids.push_back(base.id);
-  }
-  return ids;
-}
-
 bool HasLaterEviction(const BaseRecord& base, std::span<const Group> groups) {
   for (const Group& group : groups) {
     for (const EvictionRecord& record : group.GetObject().evictions) {

@@ -64,10 +64,6 @@ constexpr bool ContainsCell(ByteRange range, uint32_t cell) {
   return range.begin <= cell * kCellSize && cell * kCellSize < range.end;
 }
 
-constexpr bool AreOverlapping(ByteRange first, ByteRange second) {
-  return first.begin < second.end && second.begin < first.end;
-}
-
 // What a client or a worker has cached of the segment.
 struct Layout {
   LogPosition position = 0;

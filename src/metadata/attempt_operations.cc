@@ -1,0 +1,175 @@
+// The requests that begin and commit an attempt. journal/migration-protocol.md explains each check.
+#include <unistd.h>
+
+#include "metadata/migration_table.h"
+#include "metadata/operations.h"
+#include "metadata/paths.h"
+#include "protocol/pools.h"
+
+namespace fairfs {
+namespace {
+
+struct AttemptTarget {
+  Inode inode;
+  SegmentLayout layout;
+};
+
+Result<AttemptTarget> LoadTarget(Transaction& transaction, const AttemptRecord& attempt) {
+  Result<Inode> inode = LoadInode(transaction, attempt.file);
+  const bool is_unchanged =
+      inode && inode->generation == attempt.generation && !inode->is_truncating && !inode->NeedsAudit();
+  std::optional<SegmentLayout> layout =
+      is_unchanged ? LoadSegment(transaction, *inode, attempt.segment) : std::nullopt;
+  if (layout) return AttemptTarget{std::move(*inode), std::move(*layout)};
+  return MakeError(ErrorCode::kWouldBlock, "file {} has been truncated or deleted since generation {}",
+                   attempt.file, attempt.generation);
+}
+
+// Returns the bases that `base` replaces.
+Result<std::vector<BaseRecord>> AddBase(SegmentBases& segment, const BaseRecord& base) {
+  Result<std::vector<BaseRecord>> replaced = CommitBase(segment, base);
+  // The leader's client would repeat the request after a retryable error.
+  if (!replaced && replaced.error().code == ErrorCode::kStaleGeneration)
+    replaced.error().code = ErrorCode::kWouldBlock;
+  if (const size_t size = Encode(segment).size(); replaced && size > kMaxSegmentBaseBytes) {
+    return MakeError(ErrorCode::kLimitExceeded, "the segment's bases would take {} bytes; the limit is {}",
+                     size, kMaxSegmentBaseBytes);
+  }
+  return replaced;
+}
+
+// Returns the disk of each chunk of `base`, unless one of its code sets has changed since it was planned.
+Result<std::vector<DiskId>> ListChunkDisks(const ClusterMap& map, const BaseRecord& base) {
+  const CodeSetTable* table = map.FindCodeTable(base.sets.table);
+  if (table == nullptr || table->code != base.code || table->version < base.sets.table_version ||
+      table->sets.size() < base.sets.ring_size) {
+    return MakeError(ErrorCode::kWouldBlock, "code table {} does not have version {} with {} sets",
+                     base.sets.table, base.sets.table_version, base.sets.ring_size);
+  }
+  std::vector<DiskId> disks;
+  for (const ChunkSize& chunk : BaseMap(base).ListChunks()) {
+    const CodeSet& set = table->sets[chunk.id.set.index];
+    if (set.modified_version > base.sets.table_version) {
+      return MakeError(ErrorCode::kWouldBlock, "the members of code set {}.{} have changed since version {}",
+                       table->id, chunk.id.set.index, base.sets.table_version);
+    }
+    disks.push_back(set.members[chunk.id.member_index].disk);
+  }
+  return disks;
+}
+
+// A move may have added groups since the snapshots. They drop nothing, but must refuse layouts without the
+// base.
+void AddMissingObjects(AttemptRecord& attempt, const SegmentLayout& layout) {
+  for (const GroupId group : ListRangeGroups(layout, attempt.base.range)) {
+    const auto position = std::ranges::lower_bound(attempt.objects, group, {}, &ObjectSnapshot::group);
+    if (position == attempt.objects.end() || position->group != group)
+      attempt.objects.insert(position, {group});
+  }
+}
+
+}  // namespace
+
+Result<CodeTableId> ChooseCodeTable(const ClusterMap& map, const Inode& inode) {
+  if (inode.attributes.type != FileType::kRegular)
+    return MakeError(ErrorCode::kInvalidArgument, "inode {} is not a regular file", inode.GetId());
+  const PoolId pool = GetCapacityPool(map, inode.pools);
+  const PoolInfo* info = map.FindPool(pool);
+  if (info == nullptr || !info->code_table) {
+    return MakeError(ErrorCode::kUnsupported, "pool '{}' has no erasure code; set one with `fairfs pool set`",
+                     GetPoolName(map, pool));
+  }
+  if (!inode.policy.servers.empty())
+    return MakeError(ErrorCode::kUnsupported, "the layout policy of file {} names its servers",
+                     inode.GetId());
+  return *info->code_table;
+}
+
+Result<BaseId> Execute(Operation& operation, const BeginAttemptRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation));
+  Transaction& transaction = operation.transaction;
+  AttemptRecord attempt = request.attempt;
+  Result<AttemptTarget> target = LoadTarget(transaction, attempt);
+  FAIRFS_RETURN_IF_ERROR(target);
+  BaseRecord& base = attempt.base;
+  // A base that has committed since the listing may be the only copy of a range that was then a hole.
+  // After a move, an object may have data that the worker has not attributed to it.
+  PrepareLayout(operation, target->inode, target->layout);
+  if (ListOverlappingBases(target->layout.bases, base.range) != request.listed_bases ||
+      target->layout.generation != request.layout_generation) {
+    return MakeError(ErrorCode::kWouldBlock, "the bases or groups of segment {} of file {} have changed",
+                     attempt.segment, attempt.file);
+  }
+  attempt.state = AttemptState::kWriting;
+  attempt.start_time = transaction.time();
+  base.id = IssueBaseId(transaction);
+  base.map_version = operation.cluster.map().version;
+  if (target->inode.IsSizeExact()) base.modification_time = target->inode.attributes.modification_time;
+  FAIRFS_RETURN_IF_ERROR(ValidateAttempt(attempt, target->inode.segment_size));
+  FAIRFS_RETURN_IF_ERROR(ListChunkDisks(operation.cluster.map(), base));
+  FAIRFS_RETURN_IF_ERROR(AddBase(target->layout.bases, base));
+  const std::vector<GroupId> groups = ListLayoutGroups(target->layout);
+  if (base.end != base.range.end ||
+      !std::ranges::includes(groups, attempt.objects, {}, {}, &ObjectSnapshot::group)) {
+    return MakeError(ErrorCode::kInvalidArgument, "end {} is not {}, or an object is not in the layout",
+                     base.end, base.range.end);
+  }
+  // Stored zeros would stand for a hole that an append is about to fill, or for data that a restore has lost.
+  if (!base.has_exact_holes && (target->inode.writer_count != 0 || !target->inode.lost_ranges.empty())) {
+    return MakeError(ErrorCode::kUnsupported,
+                     "segment {} of file {} has more than {} holes, and the file has a writer or lost ranges",
+                     attempt.segment, attempt.file, kMaxDataRangeCount);
+  }
+  // So may one that commits before this attempt does.
+  const SegmentId segment{attempt.file, attempt.segment};
+  for (const AttemptRecord& other : LoadAttempts(transaction, segment)) {
+    if (AreOverlapping(other.base.range, base.range)) AbortAttempt(transaction, {segment, other.base.id});
+  }
+  StoreAttempt(transaction, attempt);
+  return base.id;
+}
+
+Result<EmptyReply> Execute(Operation& operation, const CommitAttemptRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation));
+  Transaction& transaction = operation.transaction;
+  std::optional<AttemptRecord> attempt =
+      transaction.Get<AttemptRecord>(MakeAttemptKey({request.segment, request.attempt}));
+  if (!attempt || attempt->state != AttemptState::kWriting)
+    return MakeError(ErrorCode::kWouldBlock, "attempt {} has been aborted", request.attempt);
+  Result<AttemptTarget> target = LoadTarget(transaction, *attempt);
+  FAIRFS_RETURN_IF_ERROR(target);
+  // No repair would look for a chunk that a restarted or replaced disk lacks.
+  const ClusterMap& map = operation.cluster.map();
+  const Result<std::vector<DiskId>> disks = ListChunkDisks(map, attempt->base);
+  FAIRFS_RETURN_IF_ERROR(disks);
+  const auto get_incarnation = [&](DiskId disk) { return map.disks[disk.value].incarnation; };
+  if (!std::ranges::equal(*disks, request.incarnations, {}, get_incarnation))
+    return MakeError(ErrorCode::kWouldBlock, "a disk of attempt {} has restarted", request.attempt);
+  Result<std::vector<BaseRecord>> replaced = AddBase(target->layout.bases, attempt->base);
+  FAIRFS_RETURN_IF_ERROR(replaced);
+  for (BaseRecord& base : *replaced)
+    RetireBase(transaction, attempt->file, attempt->segment, std::move(base));
+  attempt->state = AttemptState::kEvicting;
+  AddMissingObjects(*attempt, target->layout);
+  StoreAttempt(transaction, *attempt);
+  StoreSegment(transaction, target->inode, target->layout);
+  StoreInode(transaction, target->inode);
+  return EmptyReply();
+}
+
+Result<MigratableSegments> Execute(Operation& operation, const ListMigratableSegmentsRequest& request) {
+  const Result<Inode> inode = LoadReachableInode(operation, request.file);
+  FAIRFS_RETURN_IF_ERROR(inode);
+  FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), *inode, R_OK));
+  FAIRFS_RETURN_IF_ERROR(ChooseCodeTable(operation.cluster.map(), *inode));
+  FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
+  MigratableSegments reply{.capability = BuildCapability(operation, {request.file, /*is_readable=*/true})};
+  for (const SegmentLayout& layout :
+       LoadSegments(operation.transaction, *inode, request.first_index, uint64_t{1} << 32,
+                    kMaxSegmentsPerRequest, ScanOrder::kAscending)) {
+    reply.indexes.push_back(layout.index);
+  }
+  return reply;
+}
+
+}  // namespace fairfs

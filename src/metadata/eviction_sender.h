@@ -1,0 +1,57 @@
+// Delivers the eviction records of committed bases to their objects. Runs on the leader.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "metadata/bases.h"
+#include "protocol/eviction_messages.h"
+
+namespace fairfs {
+
+// Each group has its own queue, so one that is offline delays only its own evictions.
+class EvictionSender {
+ public:
+  // `map` is the committed cluster map.
+  EvictionSender(SpeculativeState& state, Transport& transport, const ClusterMap& map)
+      : state_(state), transport_(transport), map_(map) {}
+
+  // `attempt` must be kEvicting in a committed record. Does nothing if it is already in progress.
+  void StartEviction(const AttemptRecord& attempt);
+  // Its base has been retired, so the newer base or the truncation takes care of the objects.
+  void CancelEviction(const AttemptId& id) { evictions_.erase(id); }
+  // Sends the next batch to each idle group. Call this periodically.
+  void SendBatches();
+
+  size_t CountEvictions() const { return evictions_.size(); }
+
+ private:
+  struct Progress {
+    size_t remaining_count = 0;  // Of its objects.
+    uint64_t retired_end = 0;    // The lowest of the others.
+  };
+
+  struct Item {
+    AttemptId attempt;
+    EvictionRecord record;
+  };
+
+  struct GroupQueue {
+    std::deque<Item> items;
+    TimePoint next_send_time = TimePoint::min();  // The maximum while a request is in flight.
+    uint32_t failure_count = 0;                   // Of consecutive requests.
+  };
+
+  void SendBatch(const GroupInfo& group, GroupQueue& queue);
+  void HandleReply(GroupQueue& queue, std::vector<Item> items, const Result<EvictExtentsReply>& reply);
+  void EndAttempt(const AttemptId& id, uint64_t retired_end);
+
+  SpeculativeState& state_;
+  Transport& transport_;
+  const ClusterMap& map_;
+  std::map<AttemptId, Progress> evictions_;
+  std::map<GroupId, GroupQueue> queues_;
+  Lifetime lifetime_;
+};
+
+}  // namespace fairfs
