@@ -12,9 +12,11 @@
 #include <iostream>
 
 #include "bench/disk_files.h"
+#include "cluster/pool_code.h"
 #include "common/available_memory.h"
 #include "common/parallel_tasks.h"
 #include "common/parse.h"
+#include "protocol/pools.h"
 
 namespace fairfs {
 namespace {
@@ -158,6 +160,14 @@ Result<std::unique_ptr<TemporaryCluster>> TemporaryCluster::Start(const Workload
   FAIRFS_RETURN_IF_ERROR(cluster->Launch(cluster->ListDaemons(DaemonKind::kEtcd)));
   FAIRFS_RETURN_IF_ERROR(CreateBlankDisks(disks));
   FAIRFS_RETURN_IF_ERROR(cluster->Start(cluster->ListDaemons()));
+  if (workload.erasure_code) {
+    const auto client = AdminClient::Connect(cluster->GetConfigPath());
+    FAIRFS_RETURN_IF_ERROR(client);
+    const Result<ClusterStatus> status = (*client)->CallLeader(GetClusterStatusRequest{});
+    FAIRFS_RETURN_IF_ERROR(status);
+    const std::string pool(GetPoolName(status->map, GetCapacityPool(status->map)));
+    FAIRFS_RETURN_IF_ERROR(SetPoolCode(**client, pool, *workload.erasure_code));
+  }
   result->cluster_ = std::move(*cluster);
   return result;
 }

@@ -52,6 +52,15 @@ void ReadCluster(const TomlTable& table, Workload& workload) {
   table.ReadSize("disk_size", workload.disk_size, kMinDiskSize, 1024 * kTiB);
   if (table.Contains("disk")) workload.disk_model = ReadDiskModelConfig(table.GetTable("disk"));
   ReadSchedulerConfig(table, workload.scheduler);
+  if (table.Contains("erasure_code")) {
+    std::string text;
+    table.ReadString("erasure_code", text);
+    const Result<ErasureCode> code = ParseErasureCode(text);
+    if (!code) return table.Reject("erasure_code", code.error().message);
+    if (code->GetWidth() > workload.server_count)
+      return table.Reject("erasure_code", fmt::format("needs {} servers", code->GetWidth()));
+    workload.erasure_code = *code;
+  }
 }
 
 ActivitySchedule ReadSchedule(const TomlTable& table, Duration duration) {

@@ -8,6 +8,7 @@
 
 #include "common/cluster_config.h"
 #include "fairfs/client.h"
+#include "protocol/erasure_code.h"
 
 namespace fairfs {
 
@@ -96,6 +97,7 @@ struct Workload {
   std::optional<DiskModelConfig> disk_model;
   FlashSpec flash;  // The write pool. The fields above describe the capacity pool.
   SchedulerConfig scheduler;
+  std::optional<ErasureCode> erasure_code;  // Of the capacity pool. Absent: the cluster's default.
 
   std::vector<JobSpec> jobs;      // Copies are expanded.
   std::vector<FaultSpec> faults;  // In order of time.

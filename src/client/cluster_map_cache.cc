@@ -29,9 +29,32 @@ std::optional<size_t> CountEntries(size_t count, const std::vector<Entry>& chang
   return count;
 }
 
+bool AreCodeTablesApplicable(const ClusterMap& map, const ClusterMapUpdate& update, size_t disk_count) {
+  const auto is_known = [&](DiskId disk) { return disk.value < disk_count; };
+  size_t table_count = map.code_tables.size();
+  for (const auto& [table, set_indexes] : update.code_tables) {
+    table_count += table.id.value == table_count;
+    if (table.id.value >= table_count || set_indexes.size() != table.sets.size()) return false;
+    const CodeSetTable* known = map.FindCodeTable(table.id);
+    size_t set_count = known == nullptr ? 0 : known->sets.size();
+    for (const uint32_t index : set_indexes) {
+      set_count += index == set_count;
+      if (index >= set_count) return false;
+    }
+    for (const CodeSet& set : table.sets) {
+      if (set.members.size() != table.code.GetWidth()) return false;
+      for (const CodeSetMember& member : set.members) {
+        if (!is_known(member.disk) || !std::ranges::all_of(member.previous_disks, is_known)) return false;
+      }
+    }
+  }
+  return true;
+}
+
 bool IsApplicable(const ClusterMap& map, const ClusterMapUpdate& update) {
   const std::optional<size_t> disk_count = CountEntries(map.disks.size(), update.disks);
   if (!disk_count || !CountEntries(map.groups.size(), update.groups)) return false;
+  if (!AreCodeTablesApplicable(map, update, *disk_count)) return false;
   const auto is_known = [&](const GroupMember& member) { return member.disk.value < *disk_count; };
   return std::ranges::all_of(update.groups, [&](const GroupInfo& group) {
     return !group.members.empty() && std::ranges::all_of(group.members, is_known);

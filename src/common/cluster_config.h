@@ -17,6 +17,8 @@ inline constexpr uint32_t kMaxServerCount = 4096;
 inline constexpr uint32_t kMaxDisksPerServer = 256;
 inline constexpr const char* kDefaultKeyFileName = "cluster.key";
 inline constexpr uint32_t kMaxReplicatedServerCount = 9;  // Of etcd members, and of metadata servers.
+// A weekly scrub would read more of a large hard disk in a year than it is rated for.
+inline constexpr int kDefaultScrubPeriodDays = 30;
 inline constexpr uint64_t kMinDiskSize = 64 * kMiB;
 
 // One thread keeps six hard disks streaming.
@@ -110,6 +112,7 @@ struct ClusterConfig {
   std::vector<StorageServerConfig> storage_servers;    // Indexed by ServerId.
   SchedulerConfig scheduler;
   SecurityConfig security;
+  double scrub_period_days = kDefaultScrubPeriodDays;
 
   std::vector<std::string> ListEtcdAddresses() const;
   std::vector<std::string> ListMetadataAddresses() const;

@@ -45,6 +45,8 @@ Result<BaseRecord> PlanBase(const CodeSetTable& table, BaseRequest request,
   FAIRFS_CHECK(!table.sets.empty() && geometry.max_cell_size != 0);
   const ByteRange range = request.range;
   FAIRFS_RETURN_IF_ERROR(ValidateBaseRange(request.id, range));
+  if (table.sets.empty())
+    return MakeError(ErrorCode::kUnavailable, "code table {} has no sets yet", table.id);
   BaseRecord base{.id = request.id, .range = range, .end = range.end, .code = table.code};
   std::erase_if(request.data_ranges, [](ByteRange data) { return data.begin >= data.end; });
   base.data_ranges = MergeRanges(std::move(request.data_ranges), 0, SIZE_MAX);

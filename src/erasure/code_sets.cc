@@ -250,10 +250,10 @@ class ReplacementPlanner {
 
 }  // namespace
 
-Result<void> ExtendCodeSetTable(CodeSetTable& table, std::span<const PoolDisk> disks) {
+Result<void> ExtendCodeSetTable(CodeSetTable& table, std::span<const PoolDisk> disks, size_t min_set_count) {
   const Result<PoolShares> shares = PoolShares::Compute(table.code, disks);
   FAIRFS_RETURN_IF_ERROR(shares);
-  const uint64_t required_count = shares->GetRequiredSetCount();
+  const uint64_t required_count = std::max<uint64_t>(shares->GetRequiredSetCount(), min_set_count);
   if (required_count <= table.sets.size()) return {};
   if (required_count > kMaxCodeSetCount) {
     return MakeError(ErrorCode::kLimitExceeded, "{} disks need {} code sets, above the maximum {}",
@@ -279,18 +279,11 @@ Result<std::vector<MemberReplacement>> PlanMemberReplacements(const CodeSetTable
   return ReplacementPlanner(table, disks, *shares).PlanReplacements();
 }
 
-void BeginMemberReplacement(CodeSetTable& table, const MemberReplacement& replacement) {
-  CodeSet& set = table.sets.at(replacement.set_index);
-  CodeSetMember& member = set.members.at(replacement.member_index);
-  // After an unfinished replacement, the disk before it has more of the chunks.
-  member = {replacement.disk, member.previous_disk.value_or(member.disk)};
-  set.modified_version = ++table.version;
-}
-
-void FinishMemberReplacement(CodeSetTable& table, uint32_t set_index, uint8_t member_index) {
-  CodeSet& set = table.sets.at(set_index);
-  set.members.at(member_index).previous_disk.reset();
-  set.modified_version = ++table.version;
+void BeginMemberReplacement(CodeSetMember& member, DiskId disk) {
+  member.previous_disks.insert(member.previous_disks.begin(), member.disk);
+  std::erase(member.previous_disks, disk);
+  member.disk = disk;
+  member.is_incomplete = true;
 }
 
 }  // namespace fairfs

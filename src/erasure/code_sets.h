@@ -10,7 +10,8 @@ namespace fairfs {
 // Appends sets until the table is large enough to put each of `disks` in kMinSetsPerDisk, and moves no data.
 // That builds a new table from an empty one. After disks were added, call it once the replacements are
 // applied.
-Result<void> ExtendCodeSetTable(CodeSetTable& table, std::span<const PoolDisk> disks);
+Result<void> ExtendCodeSetTable(CodeSetTable& table, std::span<const PoolDisk> disks,
+                                size_t min_set_count = 0);
 
 struct MemberReplacement {
   uint32_t set_index = 0;
@@ -23,8 +24,7 @@ struct MemberReplacement {
 Result<std::vector<MemberReplacement>> PlanMemberReplacements(const CodeSetTable& table,
                                                               std::span<const PoolDisk> disks);
 
-// Each is a new version of the table. The second states that the member has all its chunks.
-void BeginMemberReplacement(CodeSetTable& table, const MemberReplacement& replacement);
-void FinishMemberReplacement(CodeSetTable& table, uint32_t set_index, uint8_t member_index);
+// Keeps every earlier disk as a source, because each has the chunks that were written in its time.
+void BeginMemberReplacement(CodeSetMember& member, DiskId disk);
 
 }  // namespace fairfs

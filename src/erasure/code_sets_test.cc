@@ -45,8 +45,7 @@ void ExpectBalanced(const CodeSetTable& table, std::span<const PoolDisk> disks, 
 size_t AdaptTable(CodeSetTable& table, std::span<const PoolDisk> disks) {
   const std::vector<MemberReplacement> replacements = PlanMemberReplacements(table, disks).value();
   for (const MemberReplacement& replacement : replacements) {
-    BeginMemberReplacement(table, replacement);
-    FinishMemberReplacement(table, replacement.set_index, replacement.member_index);
+    table.sets[replacement.set_index].members[replacement.member_index] = {replacement.disk};
   }
   EXPECT_OK(ExtendCodeSetTable(table, disks));
   return replacements.size();
@@ -57,8 +56,14 @@ void AddRandomServers(std::vector<PoolDisk>& disks, uint32_t count, std::mt19937
 }
 
 TEST(CodeSetsTest, DefaultCodeLeavesASpareDomain) {
-  for (const auto& [server_count, expected] : std::map<uint32_t, std::string>{
-           {2, "1+1"}, {6, "1+1"}, {7, "4+2"}, {10, "4+2"}, {11, "8+2"}, {64, "8+2"}}) {
+  for (const auto& [server_count, expected] : std::map<uint32_t, std::string>{{2, "1+1"},
+                                                                              {3, "1+1"},
+                                                                              {4, "1+2"},
+                                                                              {6, "1+2"},
+                                                                              {7, "4+2"},
+                                                                              {10, "4+2"},
+                                                                              {11, "8+2"},
+                                                                              {64, "8+2"}}) {
     EXPECT_EQ(FormatErasureCode(ChooseDefaultCode(MakeTestPool(server_count, 24))), expected);
   }
 }
@@ -136,10 +141,9 @@ TEST(CodeSetsTest, LostDiskIsRebuiltOnManyDisks) {
   std::set<DiskId> receivers;
   for (const MemberReplacement& replacement : replacements) {
     receivers.insert(replacement.disk);
-    BeginMemberReplacement(table, replacement);
-    const CodeSet& set = table.sets[replacement.set_index];
-    EXPECT_EQ(set.members[replacement.member_index], (CodeSetMember{replacement.disk, lost_disk}));
-    EXPECT_EQ(set.modified_version, table.version);
+    CodeSetMember& member = table.sets[replacement.set_index].members[replacement.member_index];
+    BeginMemberReplacement(member, replacement.disk);
+    EXPECT_EQ(member, (CodeSetMember{replacement.disk, {lost_disk}, /*is_incomplete=*/true}));
   }
   EXPECT_EQ(receivers.size(), kMinSetsPerDisk);
   ExpectDifferentDomains(table, disks);

@@ -32,7 +32,7 @@ double ComputeSaturatingCapacity(std::vector<double> domain_capacities, uint32_t
 
 ErasureCode ChooseDefaultCode(std::span<const PoolDisk> disks) {
   const size_t domain_count = IndexDomains(disks).size();
-  for (const ErasureCode code : {ErasureCode{8, 2}, ErasureCode{4, 2}}) {
+  for (const ErasureCode code : {ErasureCode{8, 2}, ErasureCode{4, 2}, ErasureCode{1, 2}}) {
     if (domain_count > code.GetWidth()) return code;
   }
   return {1, 1};

@@ -21,8 +21,8 @@ struct PoolDisk {
   uint64_t capacity_bytes = 0;
 };
 
-// Returns 8+2 from 11 failure domains, 4+2 from 7, and otherwise two copies. The spare domain allows a
-// repair.
+// Returns 8+2 from 11 failure domains, 4+2 from 7, three copies from 4, and otherwise two. The spare domain
+// allows a repair or a drain.
 ErasureCode ChooseDefaultCode(std::span<const PoolDisk> disks);
 
 // A disk's share follows its capacity, except that a failure domain can have only one member of each set.

@@ -104,6 +104,19 @@ Result<EmptyReply> Execute(Operation& operation, const SetDiskModeRequest& reque
   return EmptyReply();
 }
 
+Result<EmptyReply> Execute(Operation& operation, const SetPoolCodeRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation));
+  FAIRFS_RETURN_IF_ERROR(ValidateName("pool", request.pool));
+  FAIRFS_RETURN_IF_ERROR(operation.cluster.SetPoolCode(request));
+  return EmptyReply();
+}
+
+Result<EmptyReply> Execute(Operation& operation, const AcceptChunkLossRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation));
+  FAIRFS_RETURN_IF_ERROR(operation.cluster.AcceptChunkLoss(request.lost_disks));
+  return EmptyReply();
+}
+
 Result<EmptyReply> Execute(Operation& operation, const ChangeGroupRequest& request) {
   FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation));
   FAIRFS_RETURN_IF_ERROR(operation.cluster.ChangeGroup(request));

@@ -49,7 +49,7 @@ Result<std::vector<DiskId>> ListChunkDisks(const ClusterMap& map, const BaseReco
   std::vector<DiskId> disks;
   for (const ChunkSize& chunk : BaseMap(base).ListChunks()) {
     const CodeSet& set = table->sets[chunk.id.set.index];
-    if (set.modified_version > base.sets.table_version) {
+    if (set.membership_version > base.sets.table_version) {
       return MakeError(ErrorCode::kWouldBlock, "the members of code set {}.{} have changed since version {}",
                        table->id, chunk.id.set.index, base.sets.table_version);
     }
@@ -125,6 +125,7 @@ Result<BaseId> Execute(Operation& operation, const BeginAttemptRequest& request)
   for (const AttemptRecord& other : LoadAttempts(transaction, segment)) {
     if (AreOverlapping(other.base.range, base.range)) AbortAttempt(transaction, {segment, other.base.id});
   }
+  operation.cluster.MarkCodeTableUsed(base.sets.table);
   StoreAttempt(transaction, attempt);
   return base.id;
 }

@@ -20,7 +20,7 @@ void ChunkDeleter::StartDeletion(const AttemptId& id, const BaseRecord& base) {
     const CodeSetMember* member = table != nullptr ? FindChunkMember(*table, chunk.id) : nullptr;
     if (member == nullptr) continue;
     disks.insert(member->disk);
-    if (member->previous_disk) disks.insert(*member->previous_disk);
+    disks.insert(member->previous_disks.begin(), member->previous_disks.end());
   }
   for (const DiskId disk : disks) queues_[disk].attempts.push_back(id);
   remaining_disk_counts_[id] = std::max<size_t>(disks.size(), 1);

@@ -4,6 +4,8 @@
 #include <bit>
 #include <set>
 
+#include "erasure/set_health.h"
+#include "metadata/code_table_store.h"
 #include "metadata/deletion_witnesses.h"
 #include "metadata/storage_contact.h"
 #include "replication/attachment.h"
@@ -49,12 +51,16 @@ void LoadEntries(Transaction& transaction, Table table, std::vector<Entry>& entr
 ClusterState::ClusterState(SpeculativeState& state, bool is_placement_load_aware, bool has_planner_thread)
     : state_(state),
       controller_(state.executor().GetTime()),
+      code_sets_(map_, controller_.monitor(), has_planner_thread),
       placer_(map_, disk_statuses_, is_placement_load_aware, has_planner_thread) {
   Transaction transaction(state_);
   LoadEntries(transaction, Table::kDisk, map_.disks, map_.version);
   LoadEntries(transaction, Table::kGroup, map_.groups, map_.version);
   LoadEntries(transaction, Table::kPool, map_.pools, map_.version);
-  first_epoch_ = transaction.Get<Counters>(MakeKey(Table::kCounters)).value_or(Counters()).first_epoch;
+  const std::optional<Counters> counters = transaction.Get<Counters>(MakeKey(Table::kCounters));
+  first_epoch_ = counters.value_or(Counters()).first_epoch;
+  uses_default_codes_ = !counters || counters->uses_default_codes;
+  LoadCodeTables(transaction, map_);
   if (transaction.IsAborted()) map_ = {};
   committed_map_ = map_;
   IndexMap();
@@ -66,6 +72,7 @@ void ClusterState::HandleCommit(const WriteSet& writes) {
   CollectWrites(writes, Table::kDisk, update.disks, update.version);
   CollectWrites(writes, Table::kGroup, update.groups, update.version);
   CollectWrites(writes, Table::kPool, update.pools, update.version);
+  CollectCodeTableWrites(writes, update);
   committed_map_.ApplyUpdate(update);
 }
 
@@ -80,7 +87,10 @@ void ClusterState::HandleHeartbeat(const HeartbeatRequest& heartbeat) {
 void ClusterState::RunController() {
   // Without a lease the shards are sent elsewhere, so their silence means nothing.
   if (!state_.IsConfirmed(0)) return;
-  SubmitChanges(controller_.PlanChanges(map_, state_.executor().GetTime()));
+  ClusterMapUpdate changes = controller_.PlanChanges(map_, state_.executor().GetTime());
+  code_sets_.AddRegistrationChanges(changes);
+  SubmitChanges(std::move(changes));
+  if (!is_awaiting_attachment_) SubmitChanges(code_sets_.PlanChanges(uses_default_codes_));
   recent_file_count_ = 0;
   burst_placements_.clear();
   disk_statuses_.resize(map_.disks.size());
@@ -99,6 +109,7 @@ void ClusterState::SubmitChanges(ClusterMapUpdate changes) {
   const MembershipRecord old_membership = changes.disks.empty() ? MembershipRecord() : BuildMembership(map_);
   map_.CommitChanges(changes);
   Transaction transaction(state_);
+  StoreCodeTables(transaction, map_, changes);
   // No client gets a restored map before its attachment has committed, so none counts its servers.
   if (!old_membership.servers.empty() && old_membership.servers != BuildMembership(map_).servers &&
       std::ranges::none_of(committed_map_.groups, IsDetached)) {
@@ -143,9 +154,35 @@ Result<void> ClusterState::SetDiskMode(DiskId id, DiskMode mode) {
     return MakeError(ErrorCode::kNotEmpty, "disk {} is a member of {} groups; drain it first", id,
                      member_count);
   }
+  if (const uint32_t count = CountHeldMembers(map_)[id.value]; mode == DiskMode::kRemoved && count != 0) {
+    return MakeError(ErrorCode::kNotEmpty, "disk {} holds chunks of {} code sets; drain it first", id, count);
+  }
   disk.mode = mode;
   SubmitChanges({.disks = {disk}});
   return {};
+}
+
+Result<void> ClusterState::SetPoolCode(const SetPoolCodeRequest& request) {
+  if (is_awaiting_attachment_) return MakeAttachmentError();
+  Result<ClusterMapUpdate> changes = code_sets_.SetPoolCode(request.pool, request.code);
+  FAIRFS_RETURN_IF_ERROR(changes);
+  SubmitChanges(std::move(*changes));
+  return {};
+}
+
+Result<void> ClusterState::AcceptChunkLoss(const std::vector<DiskId>& lost_disks) {
+  Result<ClusterMapUpdate> changes = code_sets_.AcceptLoss(lost_disks);
+  FAIRFS_RETURN_IF_ERROR(changes);
+  SubmitChanges(std::move(*changes));
+  return {};
+}
+
+void ClusterState::MarkCodeTableUsed(CodeTableId id) {
+  const CodeSetTable* table = map_.FindCodeTable(id);
+  if (table == nullptr || table->is_used) return;
+  CodeTableUpdate update = CodeTableUpdate::CopyHeader(*table);
+  update.table.is_used = true;
+  SubmitChanges({.code_tables = {update}});
 }
 
 Result<void> ClusterState::ChangeGroup(const ChangeGroupRequest& request) {

@@ -5,6 +5,7 @@
 #include "metadata/map_update_cache.h"
 #include "metadata/pool_placer.h"
 #include "metadata/transaction.h"
+#include "replication/code_set_controller.h"
 #include "replication/membership_controller.h"
 #include "scheduler/move_planner.h"
 
@@ -27,6 +28,12 @@ class ClusterState {
   Result<void> AttachGroups(const AttachGroupsRequest& request);
   void AdoptDisk(uint64_t uuid) { controller_.AdoptDisk(uuid); }
   bool is_awaiting_attachment() const { return is_awaiting_attachment_; }
+
+  Result<void> SetPoolCode(const SetPoolCodeRequest& request);
+  Result<void> AcceptChunkLoss(const std::vector<DiskId>& lost_disks);
+  // Must precede the logging of an attempt or a base that uses the table. See CodeSetTable::is_used.
+  void MarkCodeTableUsed(CodeTableId id);
+  StripeHealth GetStripeHealth() const { return code_sets_.GetHealth(); }
 
   Result<void> ValidatePolicy(const LayoutPolicy& policy) const;
   uint64_t GetSegmentSize(const LayoutPolicy& policy) const;
@@ -70,6 +77,8 @@ class ClusterState {
   ClusterMap committed_map_;
   MapUpdateCache committed_updates_{committed_map_};
   MembershipController controller_;
+  CodeSetController code_sets_;
+  bool uses_default_codes_ = false;
   absl::flat_hash_map<uint64_t, DiskContact> contacts_;  // By uuid.
   std::vector<PlacementDisk> disk_statuses_;             // Indexed by disk id.
   PoolPlacer placer_;

@@ -113,6 +113,16 @@ Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view val
     case Table::kPool:
       return UpdateRecord<PoolInfo>(
           value, [&](PoolInfo& pool) { return RaiseNumber(pool.modified_version, now, kVersionsPerSecond); });
+    case Table::kCodeTable:
+      // A base that a restore adopts may name a later version than the backup has.
+      return UpdateRecord<CodeSetTable>(
+          value, [&](CodeSetTable& table) { return RaiseNumber(table.version, now, kVersionsPerSecond); });
+    case Table::kCodeSet:
+      // A client may hold a later membership.
+      return UpdateRecord<CodeSet>(value, [&](CodeSet& set) {
+        set.membership_version = ComputeFloor(now, kVersionsPerSecond);
+        return RaiseNumber(set.modified_version, now, kVersionsPerSecond);
+      });
     case Table::kSession:
       // Its client may hold other locks and handles than the metadata has.
       return UpdateRecord<SessionRecord>(value, [&](SessionRecord& session) {

@@ -44,7 +44,8 @@ const Leader::Route* Leader::FindRoute(MessageType type) {
       SetJobRequest, RemoveJobRequest, SetAccountRequest, ListJobsRequest, GetUsageRequest,
       GetClusterStatusRequest, SetDiskModeRequest, ChangeGroupRequest, AttachGroupsRequest, AdoptDiskRequest,
       SetQuotaRequest, ListQuotasRequest, RemoveQuotaRequest, GetPathUsageRequest, RecordAccessRequest,
-      FindDataRangesRequest, PreviewScanRequest, ApplyScanRequest, JobActivityRequest, ListLocksRequest>();
+      FindDataRangesRequest, PreviewScanRequest, ApplyScanRequest, JobActivityRequest, ListLocksRequest,
+      SetPoolCodeRequest, AcceptChunkLossRequest>();
   const auto route = routes.find(type);
   return route == routes.end() ? nullptr : &route->second;
 }
@@ -81,7 +82,8 @@ Result<ClusterStatus> Leader::Serve(Operation& operation, const GetClusterStatus
                        .session_count = sessions_.CountActiveSessions(),
                        .pending_truncation_count = reclaimer_.CountTruncations(),
                        .pending_deletion_count = reclaimer_.CountDeletions(),
-                       .segment_move_count = mover_.move_count()};
+                       .segment_move_count = mover_.move_count(),
+                       .stripes = cluster_.GetStripeHealth()};
 }
 
 }  // namespace fairfs

@@ -25,6 +25,7 @@ MapUpdateCache::Entry& MapUpdateCache::GetEntry(uint64_t known_version) {
   }
   Entry& entry = entries_[known_version] = {map_.GetChangesSince(known_version)};
   row_count_ += 1 + entry.update.disks.size() + entry.update.groups.size();
+  for (const CodeTableUpdate& table : entry.update.code_tables) row_count_ += table.set_indexes.size();
   return entry;
 }
 

@@ -77,6 +77,8 @@ Result<EmptyReply> Execute(Operation& operation, const RemoveJobRequest& request
 Result<EmptyReply> Execute(Operation& operation, const SetAccountRequest& request);
 Result<FileSystemUsage> Execute(Operation& operation, const GetUsageRequest& request);
 Result<EmptyReply> Execute(Operation& operation, const SetDiskModeRequest& request);
+Result<EmptyReply> Execute(Operation& operation, const SetPoolCodeRequest& request);
+Result<EmptyReply> Execute(Operation& operation, const AcceptChunkLossRequest& request);
 Result<EmptyReply> Execute(Operation& operation, const ChangeGroupRequest& request);
 Result<EmptyReply> Execute(Operation& operation, const AttachGroupsRequest& request);
 Result<EmptyReply> Execute(Operation& operation, const AdoptDiskRequest& request);

@@ -10,12 +10,14 @@ namespace fairfs {
 // The first byte of a key. The comments give the rest of the key and the record.
 enum class Table : char {
   kAccount = 'A',            // name: AccountSettings
+  kCodeTable = 'C',          // table: CodeSetTable, without its sets
   kDisk = 'D',               // disk: DiskInfo
   kGroup = 'G',              // group: GroupInfo
   kJob = 'J',                // name: JobRecord
   kLeaseHolder = 'L',        // client: LeaseHolderRecord
   kPastMembership = 'M',     // the map version that replaced it: MembershipRecord
   kPool = 'O',               // pool: PoolInfo
+  kCodeSet = 'S',            // table, index: CodeSet
   kJobTableHeader = 'V',     // JobTableHeader
   kDeletionWitnesses = 'W',  // group: vector<DiskId>; see deletion_witnesses.h
   kExpiredLocks = 'X',       // file: vector<ExpiredLocksRecord>, the earliest first
@@ -56,10 +58,10 @@ constexpr bool IsScanned(Table table) {
 
 // Whether the leader acts on the table's writes when they commit.
 constexpr bool IsObserved(Table table) {
-  return table == Table::kAccount || table == Table::kDisk || table == Table::kGroup ||
-         table == Table::kJob || table == Table::kJobTableHeader || table == Table::kDeletion ||
-         table == Table::kTruncation || table == Table::kPastMembership || table == Table::kPool ||
-         table == Table::kAttempt;
+  return table == Table::kCodeTable || table == Table::kCodeSet || table == Table::kAccount ||
+         table == Table::kDisk || table == Table::kGroup || table == Table::kJob ||
+         table == Table::kJobTableHeader || table == Table::kDeletion || table == Table::kTruncation ||
+         table == Table::kPastMembership || table == Table::kPool || table == Table::kAttempt;
 }
 
 // The first fields of SegmentLayout.
@@ -226,6 +228,7 @@ struct Counters {
   Duration report_clock_offset{};       // See ReportClock.
   uint64_t attached_restore_stamp = 0;  // Of the last restore that was attached.
   BaseId last_base_id;
+  bool uses_default_codes = false;  // False if a release without erasure codes created the file system.
 };
 
 struct BaseLocation {

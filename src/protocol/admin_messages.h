@@ -110,6 +110,7 @@ struct ClusterStatus {
   uint64_t pending_truncation_count = 0;
   uint64_t pending_deletion_count = 0;  // Deleted files whose objects may still occupy disks.
   uint64_t segment_move_count = 0;      // Since this leader was elected.
+  StripeHealth stripes;
 };
 
 struct GetClusterStatusRequest {
@@ -124,6 +125,23 @@ struct SetDiskModeRequest {
   RequestContext context;
   DiskId disk;
   DiskMode mode = DiskMode::kActive;
+};
+
+// Sets the code of the pool's new bases. Fails with kInvalidArgument if its failure domains are too few.
+struct SetPoolCodeRequest {
+  FAIRFS_METADATA_REQUEST(740, EmptyReply, true, kOther);
+
+  RequestContext context;
+  std::string pool;
+  ErasureCode code;
+};
+
+// Gives up the chunks on `lost_disks`, which must be down, so that the repairs that wait for them can end.
+struct AcceptChunkLossRequest {
+  FAIRFS_METADATA_REQUEST(741, EmptyReply, true, kOther);
+
+  RequestContext context;
+  std::vector<DiskId> lost_disks;
 };
 
 // Starts the next epoch of a group with other members. Fails with kAlreadyExists if `epoch` has ended.

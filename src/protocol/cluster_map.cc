@@ -36,6 +36,13 @@ ClusterMapUpdate ClusterMap::GetChangesSince(uint64_t known_version) const {
   std::ranges::copy_if(disks, std::back_inserter(update.disks), is_newer);
   std::ranges::copy_if(groups, std::back_inserter(update.groups), is_newer);
   std::ranges::copy_if(pools, std::back_inserter(update.pools), is_newer);
+  for (const CodeSetTable& table : code_tables) {
+    if (table.version <= known_version) continue;
+    CodeTableUpdate& changes = update.code_tables.emplace_back(CodeTableUpdate::CopyHeader(table));
+    for (uint32_t index = 0; index < table.sets.size(); ++index) {
+      if (is_newer(table.sets[index])) changes.AddSet(index, table.sets[index]);
+    }
+  }
   return update;
 }
 
@@ -45,6 +52,10 @@ bool ClusterMap::ApplyUpdate(const ClusterMapUpdate& update) {
   UpsertEntries(update.disks, disks);
   UpsertEntries(update.groups, groups);
   UpsertEntries(update.pools, pools);
+  for (const CodeTableUpdate& changes : update.code_tables) {
+    if (changes.table.id.value == code_tables.size()) code_tables.emplace_back();
+    changes.ApplyTo(code_tables.at(changes.table.id.value));
+  }
   return true;
 }
 
@@ -53,6 +64,10 @@ void ClusterMap::CommitChanges(ClusterMapUpdate changes) {
   for (DiskInfo& disk : changes.disks) disk.modified_version = changes.version;
   for (GroupInfo& group : changes.groups) group.modified_version = changes.version;
   for (PoolInfo& pool : changes.pools) pool.modified_version = changes.version;
+  for (CodeTableUpdate& update : changes.code_tables) {
+    update.table.version = changes.version;
+    for (CodeSet& set : update.table.sets) set.modified_version = changes.version;
+  }
   ApplyUpdate(changes);
 }
 

@@ -110,8 +110,9 @@ struct ClusterMapUpdate {
   std::vector<DiskInfo> disks;
   std::vector<GroupInfo> groups;
   std::vector<PoolInfo> pools;
+  std::vector<CodeTableUpdate> code_tables;
 
-  bool empty() const { return disks.empty() && groups.empty() && pools.empty(); }
+  bool empty() const { return disks.empty() && groups.empty() && pools.empty() && code_tables.empty(); }
 };
 
 struct FileSystemIdentity {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/chunk_report.h"
 #include "protocol/cluster_map.h"
 #include "protocol/consensus_messages.h"
 #include "protocol/object.h"
@@ -75,6 +76,7 @@ struct DiskReport {
   LogMark log_mark;                      // See WitnessLogRecord.
   std::string pool;                      // From the cluster file. If empty, the leader chooses.
   bool is_flash = false;
+  ChunkReport chunks;
 };
 
 struct HeartbeatReply {

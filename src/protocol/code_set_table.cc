@@ -4,6 +4,40 @@
 
 namespace fairfs {
 
+std::vector<DiskId> CodeSetMember::ListHolders() const {
+  std::vector<DiskId> holders = previous_disks;
+  holders.push_back(disk);
+  return holders;
+}
+
+CodeTableUpdate CodeTableUpdate::CopyHeader(const CodeSetTable& table) {
+  return {{table.id,
+           table.pool,
+           table.code,
+           table.version,
+           {},
+           table.is_used,
+           table.is_default,
+           table.disk_digest}};
+}
+
+void CodeTableUpdate::AddSet(uint32_t index, CodeSet set) {
+  set_indexes.push_back(index);
+  table.sets.push_back(std::move(set));
+}
+
+void CodeTableUpdate::ApplyTo(CodeSetTable& target) const {
+  std::vector<CodeSet> sets = std::move(target.sets);
+  for (size_t position = 0; position < set_indexes.size(); ++position) {
+    const uint32_t index = set_indexes[position];
+    FAIRFS_CHECK(index <= sets.size());
+    if (index == sets.size()) sets.emplace_back();
+    sets[index] = table.sets.at(position);
+  }
+  target = CopyHeader(table).table;
+  target.sets = std::move(sets);
+}
+
 Result<void> ValidateCodeSetTable(const CodeSetTable& table) {
   FAIRFS_RETURN_IF_ERROR(ValidateErasureCode(table.code));
   if (table.sets.empty() || table.sets.size() > kMaxCodeSetCount) {
@@ -11,7 +45,8 @@ Result<void> ValidateCodeSetTable(const CodeSetTable& table) {
                      table.sets.size(), kMaxCodeSetCount);
   }
   for (size_t index = 0; index < table.sets.size(); ++index) {
-    const auto& [members, modified_version] = table.sets[index];
+    const std::vector<CodeSetMember>& members = table.sets[index].members;
+    const uint64_t modified_version = table.sets[index].modified_version;
     if (members.size() != table.code.GetWidth()) {
       return MakeError(ErrorCode::kInvalidArgument, "code set {} has {} members, expected {}", index,
                        members.size(), table.code.GetWidth());

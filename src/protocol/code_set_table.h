@@ -1,6 +1,7 @@
 // The disks that hold the chunks of erasure-coded data. See journal/chunk-formats.md.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -24,10 +25,16 @@ struct CodeSetId {
 };
 
 struct CodeSetMember {
-  DiskId disk;
-  // Present until `disk` has every committed chunk of this member. New chunks go to `disk` at once, and a
-  // reader of a chunk that `disk` lacks tries this one, if it is up, before it decodes.
-  std::optional<DiskId> previous_disk;
+  DiskId disk;  // Gets the new chunks.
+  // Earlier disks that may have chunks that `disk` lacks, the latest first. A reader tries those that are up
+  // before it decodes. Empty unless `is_incomplete`.
+  std::vector<DiskId> previous_disks;
+  bool is_incomplete = false;    // `disk` may lack committed chunks, and fetches them.
+  bool has_lost_chunks = false;  // Even `previous_disks` may lack them.
+
+  // The previous disks come first, because a listing in this order misses no chunk that is being moved.
+  std::vector<DiskId> ListHolders() const;
+  bool IsHeldBy(DiskId id) const { return disk == id || std::ranges::count(previous_disks, id) != 0; }
 
   friend bool operator==(const CodeSetMember&, const CodeSetMember&) = default;
 };
@@ -39,6 +46,9 @@ struct CodeSet {
 
   std::vector<CodeSetMember> members;
   uint64_t modified_version = 0;  // The table's version at the last change of `members`.
+  // The same for the last change after which a member may lack chunks. A base commits only if it was planned
+  // with this version or a later one, so it has all its chunks however far a repair has come.
+  uint64_t membership_version = 0;
 
   friend bool operator==(const CodeSet&, const CodeSet&) = default;
 };
@@ -51,10 +61,26 @@ struct CodeSetTable {
   CodeTableId id;
   PoolId pool;
   ErasureCode code;
-  uint64_t version = 0;  // Increases with each change.
+  uint64_t version = 0;  // Of the cluster map, at the last change.
   std::vector<CodeSet> sets;
+  // An attempt has used it. Until then it holds no disk in use, and is built again when the disks change.
+  bool is_used = false;
+  bool is_default = false;   // No administrator has chosen it, so its pool may get a wider code as it grows.
+  uint64_t disk_digest = 0;  // Of the disks for which it was last balanced.
 
   friend bool operator==(const CodeSetTable&, const CodeSetTable&) = default;
+};
+
+// A table with only some of its sets.
+struct CodeTableUpdate {
+  CodeSetTable table;
+  std::vector<uint32_t> set_indexes;  // Parallel to `table.sets`, and increasing.
+
+  // Returns an update of `table` without sets.
+  static CodeTableUpdate CopyHeader(const CodeSetTable& table);
+  void AddSet(uint32_t index, CodeSet set);
+  // Appended sets must leave no gap.
+  void ApplyTo(CodeSetTable& target) const;
 };
 
 // Checks the code, the counts and the versions, and that no set has a disk twice.

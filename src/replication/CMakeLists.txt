@@ -1,1 +1,1 @@
-fairfs_add_component(replication DEPENDS fairfs_store fairfs_protocol fairfs_scheduler)
+fairfs_add_component(replication DEPENDS fairfs_erasure fairfs_store fairfs_protocol fairfs_scheduler)

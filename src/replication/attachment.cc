@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "erasure/set_health.h"
 #include "replication/group_recovery.h"
 
 namespace fairfs {
@@ -124,7 +125,9 @@ Result<std::vector<GroupInfo>> PlanAttachment(const ClusterMap& map, const Membe
 
 std::vector<DiskInfo> RemoveAbandonedDisks(const ClusterMap& map) {
   std::vector<DiskInfo> disks;
+  const std::vector<uint32_t> member_counts = CountHeldMembers(map);
   for (DiskInfo disk : map.disks) {
+    if (member_counts[disk.id.value] != 0) continue;
     const auto uses_disk = [&](const GroupInfo& group) { return group.FindMember(disk.id) != nullptr; };
     if (disk.is_up || disk.mode != DiskMode::kActive || std::ranges::any_of(map.groups, uses_disk)) continue;
     disk.mode = DiskMode::kRemoved;

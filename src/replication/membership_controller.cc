@@ -6,6 +6,7 @@
 #include <set>
 
 #include "common/pool_names.h"
+#include "erasure/set_health.h"
 #include "protocol/pools.h"
 #include "replication/attachment.h"
 #include "replication/group_recovery.h"
@@ -189,6 +190,7 @@ class MapPlanner {
   }
 
   void FindUsedDisks() {
+    for (const uint32_t member_count : CountHeldMembers(map_)) is_disk_used_.push_back(member_count != 0);
     is_disk_used_.resize(disks_.size());
     for (const GroupInfo& group : map_.groups) {
       for (const GroupMember& member : group.members) is_disk_used_[member.disk.value] = true;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "history/checker.h"
+#include "protocol/pools.h"
 #include "protocol/storage_messages.h"
 #include "replication/group_recovery.h"
 #include "simulation/group_checks.h"
@@ -36,6 +37,7 @@ std::string DescribeObjects(const std::vector<ObjectSummary>& objects) {
 
 SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterOptions& options)
     : accepts_loss_of_destroyed_disks_(options.accepts_loss_of_destroyed_disks),
+      pending_code_(options.erasure_code),
       scheduler_(seed),
       network_(scheduler_, options.max_network_delay),
       context_{scheduler_, network_, ListMetadataAddresses(options.metadata_host_count),
@@ -94,6 +96,16 @@ RequestContext SimulatedCluster::MakeMutationContext() {
 
 Result<void> SimulatedCluster::SetDiskMode(DiskId disk, DiskMode mode) {
   FAIRFS_RETURN_IF_ERROR(CallLeader(SetDiskModeRequest{MakeMutationContext(), disk, mode}));
+  return {};
+}
+
+Result<void> SimulatedCluster::SetPoolCode(const std::string& pool, ErasureCode code) {
+  FAIRFS_RETURN_IF_ERROR(CallLeader(SetPoolCodeRequest{MakeMutationContext(), pool, code}));
+  return {};
+}
+
+Result<void> SimulatedCluster::AcceptChunkLoss(std::vector<DiskId> lost_disks) {
+  FAIRFS_RETURN_IF_ERROR(CallLeader(AcceptChunkLossRequest{MakeMutationContext(), std::move(lost_disks)}));
   return {};
 }
 
@@ -156,6 +168,11 @@ Result<ClusterStatus> SimulatedCluster::WaitUntilSettled() {
     if (accepts_loss_of_destroyed_disks_ && status->map.version == stable_version)
       AcceptLossOfDestroyedDisks(*status);
     Result<void> settled = CheckSettled(*status);
+    if (settled && pending_code_) {
+      FAIRFS_RETURN_IF_ERROR(SetPoolCode(status->map.FindPool(GetCapacityPool(status->map))->name,
+                                         *std::exchange(pending_code_, {})));
+      continue;
+    }
     const bool is_due =
         status->map.version == stable_version && scheduler_.GetTime() - stable_since >= kStableTime;
     if (settled && is_due) settled = CheckGroupsAreActive(status->map);
@@ -187,6 +204,12 @@ Result<void> SimulatedCluster::CheckSettled(const ClusterStatus& status) {
       }
       if (disk->mode == DiskMode::kActive) working_disks.insert(disk->id);
     }
+  }
+  if (const uint64_t count = status.stripes.incomplete_member_count; count != 0)
+    return MakeError(ErrorCode::kUnavailable, "{} members of code sets are incomplete", count);
+  for (const PoolInfo& pool : map.pools) {
+    if (pool.code_table && map.FindCodeTable(*pool.code_table)->sets.empty())
+      return MakeError(ErrorCode::kUnavailable, "pool {} has no code sets", pool.id);
   }
   return CheckGroupsAreSettled(map, working_disks);
 }

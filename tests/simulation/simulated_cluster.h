@@ -23,6 +23,8 @@ struct ClusterOptions {
   uint32_t flash_per_host = 0;             // In the slots after the other disks. They form the pool "flash".
   uint32_t flash_host_count = UINT32_MAX;  // Only the first hosts have flash.
   SimulatedDiskOptions flash{.max_latency = 100us};
+  // The first WaitUntilSettled gives the capacity pool this code, and waits for its table.
+  std::optional<ErasureCode> erasure_code;
 };
 
 // The methods that wait advance virtual time, so they must not be called from a task.
@@ -52,14 +54,16 @@ class SimulatedCluster {
 
   Result<ClusterStatus> GetStatus();
   Result<void> SetDiskMode(DiskId disk, DiskMode mode);
+  Result<void> SetPoolCode(const std::string& pool, ErasureCode code);
+  Result<void> AcceptChunkLoss(std::vector<DiskId> lost_disks);
   Result<void> MoveMember(const GroupInfo& group, DiskId member, DiskId replacement);
   // Gives up the disks that are down in `map`.
   Result<void> AcceptLoss(const ClusterMap& map, GroupId id);
   Result<void> CreateFile(uint32_t file, const std::optional<LayoutPolicy>& policy = std::nullopt);
   // Returns the operation once it has completed or `timeout` has passed.
   Operation WaitForOperation(OperationId id, Duration timeout = 60s);
-  // Waits until every disk is up, every group has exactly two synced members, and the map has stopped
-  // changing. Requires that no fault is in effect.
+  // Waits until every disk is up, every group has exactly two synced members, every member of a code set is
+  // complete, and the map has stopped changing. Requires that no fault is in effect.
   Result<ClusterStatus> WaitUntilSettled();
 
   Result<std::vector<ObjectSummary>> ListObjects(const ClusterMap& map, const GroupInfo& group, DiskId disk);
@@ -90,6 +94,7 @@ class SimulatedCluster {
   void CheckDurability(uint64_t offset, std::string_view data);
 
   const bool accepts_loss_of_destroyed_disks_;
+  std::optional<ErasureCode> pending_code_;
   EventScheduler scheduler_;
   LogRedirection log_redirection_{scheduler_};
   SimulatedNetwork network_;

@@ -1,0 +1,18 @@
+// What the cluster map says about the members of a code set.
+#pragma once
+
+#include "protocol/cluster_map.h"
+
+namespace fairfs {
+
+// Returns nullptr if the map has no such set.
+const CodeSet* FindCodeSet(const ClusterMap& map, CodeSetId id);
+
+// True if each committed chunk of `member` is on a disk that is up, as it also is during a move.
+bool IsMemberAvailable(const ClusterMap& map, const CodeSetMember& member);
+uint32_t CountUnavailableMembers(const ClusterMap& map, const CodeSet& set);
+
+// Returns, for each disk, the number of members of used tables whose chunks it may hold.
+std::vector<uint32_t> CountHeldMembers(const ClusterMap& map);
+
+}  // namespace fairfs

@@ -1,0 +1,120 @@
+#include "replication/code_set_controller.h"
+
+#include "erasure/set_health.h"
+#include "protocol/pools.h"
+#include "replication/member_replacer.h"
+
+namespace fairfs {
+namespace {
+
+// A plan reads every disk's report, so a larger cluster plans less often.
+constexpr Duration kMinPlanInterval = 100ms;
+constexpr Duration kPlanIntervalPerDisk = 100us;
+
+const MemberRepair* FindRepair(const ChunkReport& report, MemberId id) {
+  const auto repair = std::ranges::find(report.repairs, id, &MemberRepair::id);
+  return repair == report.repairs.end() ? nullptr : &*repair;
+}
+
+void AddSetHealth(const ClusterMap& map, const ChunkDisks& disks, CodeSetId id, StripeHealth& health) {
+  const CodeSetTable& table = map.code_tables[id.table.value];
+  const CodeSet& set = table.sets[id.index];
+  uint64_t stripe_count = 0;
+  uint64_t lost_count = 0;
+  for (size_t index = 0; index < set.members.size(); ++index) {
+    const MemberId member{id, static_cast<uint8_t>(index)};
+    stripe_count =
+        std::max<uint64_t>(stripe_count, disks.GetStoredMember(set.members[index].disk, member).chunk_count);
+  }
+  // Members are repaired in the same order of bases, so the chunks that they lack overlap.
+  std::vector<uint64_t> missing_counts;
+  for (size_t index = 0; index < set.members.size(); ++index) {
+    const CodeSetMember& member = set.members[index];
+    const MemberRepair* repair =
+        map.disks[member.disk.value].is_up
+            ? FindRepair(disks.GetReport(member.disk), {id, static_cast<uint8_t>(index)})
+            : nullptr;
+    const bool is_available = IsMemberAvailable(map, member);
+    health.incomplete_member_count += member.is_incomplete;
+    if (repair != nullptr) {
+      health.remaining_bytes += repair->missing_bytes;
+      lost_count = std::max<uint64_t>(lost_count, repair->lost_count);
+      if (repair->lost_count != 0 && CountUnavailableMembers(map, set) <= table.code.parity_count)
+        health.lossy_members.push_back(repair->id);
+      if (!is_available || !member.is_incomplete) missing_counts.push_back(repair->missing_count);
+    } else if (!is_available || member.is_incomplete) {
+      health.remaining_bytes += disks.EstimateMemberBytes(set, id);
+      if (!is_available) missing_counts.push_back(stripe_count);
+    }
+  }
+  const size_t parity_count = table.code.parity_count;
+  std::ranges::sort(missing_counts, std::greater());
+  missing_counts.resize(parity_count + 1);
+  lost_count = std::max(lost_count, missing_counts[parity_count]);
+  health.stripe_count += std::max(stripe_count, missing_counts.front());
+  health.lost_count += lost_count;
+  health.degraded_count += std::max(missing_counts.front(), lost_count) - lost_count;
+  health.critical_count += std::max(missing_counts[parity_count - 1], lost_count) - lost_count;
+}
+
+}  // namespace
+
+void CodeSetController::AddRegistrationChanges(ClusterMapUpdate& changes) const {
+  std::set<DiskId> damaged_disks;
+  for (const DiskInfo& disk : changes.disks) {
+    const DiskInfo* old = map_.FindDisk(disk.id);
+    if (old != nullptr && old->incarnation != disk.incarnation && disk.has_lost_records)
+      damaged_disks.insert(disk.id);
+  }
+  if (damaged_disks.empty()) return;
+  CodeTableEditor editor(map_);
+  RecordLostChunks(damaged_disks, /*is_given_up=*/false, editor);
+  changes.code_tables = editor.TakeUpdates();
+}
+
+ClusterMapUpdate CodeSetController::PlanChanges(bool uses_default_codes) {
+  const Duration now = disks_.monitor().GetClock();
+  if (now < next_plan_time_) return {};
+  next_plan_time_ = now + std::max<Duration>(kMinPlanInterval, map_.disks.size() * kPlanIntervalPerDisk);
+  disks_.Update();
+  ClusterMapUpdate changes = uses_default_codes ? builder_.PlanDefaultCode(map_) : ClusterMapUpdate();
+  if (!changes.empty()) return changes;
+  CodeTableEditor editor(map_);
+  PlanMemberChanges(disks_, editor, changes.disks);
+  changes.code_tables = editor.TakeUpdates();
+  if (!changes.empty()) return changes;
+  for (const CodeSetTable& table : map_.code_tables) builder_.PlanTable(table, editor);
+  return {.code_tables = editor.TakeUpdates()};
+}
+
+Result<ClusterMapUpdate> CodeSetController::SetPoolCode(std::string_view pool_name, ErasureCode code) {
+  const Result<PoolId> pool = FindPoolByName(map_, pool_name);
+  FAIRFS_RETURN_IF_ERROR(pool);
+  if (map_.FindPool(*pool) == nullptr)
+    return MakeError(ErrorCode::kUnavailable, "no disk has registered yet");
+  disks_.Update();
+  return PlanPoolCode(map_, *map_.FindPool(*pool), code, disks_.ListPoolDisks(*pool), /*is_default=*/false);
+}
+
+Result<ClusterMapUpdate> CodeSetController::AcceptLoss(const std::vector<DiskId>& lost_disks) const {
+  for (const DiskId id : lost_disks) {
+    const DiskInfo* disk = map_.FindDisk(id);
+    if (disk == nullptr) return MakeError(ErrorCode::kNotFound, "disk {} does not exist", id);
+    if (disk->is_up) return MakeError(ErrorCode::kAlreadyExists, "disk {} is up", id);
+  }
+  CodeTableEditor editor(map_);
+  RecordLostChunks({lost_disks.begin(), lost_disks.end()}, /*is_given_up=*/true, editor);
+  return ClusterMapUpdate{.code_tables = editor.TakeUpdates()};
+}
+
+StripeHealth CodeSetController::GetHealth() const {
+  StripeHealth health;
+  for (const CodeSetTable& table : map_.code_tables) {
+    for (uint32_t index = 0; table.is_used && index < table.sets.size(); ++index)
+      AddSetHealth(map_, disks_, {table.id, index}, health);
+  }
+  for (const DiskInfo& disk : map_.disks) health.repaired_bytes += disks_.GetReport(disk.id).repaired_bytes;
+  return health;
+}
+
+}  // namespace fairfs

@@ -1,0 +1,177 @@
+#include "replication/member_replacer.h"
+
+#include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
+#include <spdlog/spdlog.h>
+
+#include "erasure/code_sets.h"
+#include "erasure/set_health.h"
+
+namespace fairfs {
+namespace {
+
+// Instead of kMemberReplacementDelay, for a set that cannot lose another member.
+constexpr Duration kCriticalReplacementDelay = 15s;
+
+void VisitUsedMembers(const ClusterMap& map, absl::FunctionRef<void(MemberId, const CodeSetMember&)> visit) {
+  for (const CodeSetTable& table : map.code_tables) {
+    for (uint32_t set_index = 0; table.is_used && set_index < table.sets.size(); ++set_index) {
+      const std::vector<CodeSetMember>& members = table.sets[set_index].members;
+      for (size_t index = 0; index < members.size(); ++index)
+        visit({{table.id, set_index}, static_cast<uint8_t>(index)}, members[index]);
+    }
+  }
+}
+
+class MemberReplacer {
+ public:
+  MemberReplacer(ChunkDisks& disks, CodeTableEditor& editor)
+      : disks_(disks), editor_(editor), map_(editor.map()) {}
+
+  // Returns true if a member of `disk` has become complete.
+  bool ApplyReport(const DiskInfo& disk) {
+    const ChunkReport& report = disks_.GetReport(disk.id);
+    // After a restore, the map may not know of the table's first attempt.
+    for (const StoredMember& stored : report.stored_members) {
+      const CodeSetTable* table = map_.FindCodeTable(stored.id.set.table);
+      if (table != nullptr && !table->is_used) editor_.EditHeader(table->id).is_used = true;
+    }
+    for (const StrayMember& stray : report.stray_members) {
+      const CodeSetMember* member = FindMember(stray.id, stray.membership_version);
+      if (member == nullptr || member->IsHeldBy(disk.id)) continue;
+      CodeSetMember& invalidated = editor_.InvalidateMember(stray.id);
+      invalidated.previous_disks.push_back(disk.id);
+      invalidated.has_lost_chunks = true;
+    }
+    bool is_completed = false;
+    for (const MemberRepair& repair : report.repairs) {
+      const CodeSetMember* member = FindMember(repair.id, repair.membership_version);
+      if (member == nullptr || member->disk != disk.id || !member->is_incomplete) continue;
+      if (repair.state == RepairState::kOutOfSpace) full_members_.push_back(repair.id);
+      if (repair.state != RepairState::kComplete) continue;
+      editor_.CompleteMember(repair.id);
+      is_completed = true;
+    }
+    return is_completed;
+  }
+
+  // The disk lacks only the chunks that were written while it was away.
+  void RestoreMembers(const DiskInfo& disk) {
+    for (const StoredMember& stored : disks_.GetReport(disk.id).stored_members) {
+      const CodeSetMember* member = editor_.FindMember(stored.id);
+      if (member != nullptr && member->disk != disk.id && disk.IsPlaceable() &&
+          disk.pool == GetTable(stored.id).pool && editor_.CanJoin(stored.id, disk))
+        ReplaceMember(stored.id, disk.id);
+    }
+  }
+
+  void ReplaceUnsuitableMembers() {
+    for (const MemberId id : full_members_) {
+      if (const std::optional<DiskId> target = ChooseTarget(id, /*needs_space=*/true))
+        ReplaceMember(id, *target);
+    }
+    if (std::ranges::none_of(map_.disks, [&](const DiskInfo& disk) {
+          return !disk.IsPlaceable() && disks_.GetCounts(disk.id).member_count != 0;
+        }))
+      return;
+    VisitUsedMembers(map_, [&](MemberId id, const CodeSetMember& old_member) {
+      const DiskInfo& disk = map_.disks[old_member.disk.value];
+      if (disk.IsPlaceable() || editor_.FindMember(id)->disk != disk.id) return;
+      const bool is_critical =
+          CountUnavailableMembers(map_, editor_.GetSet(id.set)) >= GetTable(id).code.parity_count;
+      if (disk.mode == DiskMode::kActive &&
+          !disks_.IsLost(disk, is_critical ? kCriticalReplacementDelay : kMemberReplacementDelay))
+        return;
+      std::optional<DiskId> target = ChooseTarget(id, /*needs_space=*/true);
+      // A partial repair is better than none, but a drain can wait.
+      if (!target && !disk.is_up) target = ChooseTarget(id, /*needs_space=*/false);
+      if (target) ReplaceMember(id, *target);
+    });
+  }
+
+ private:
+  // Each incomplete member is a stream of writes, so those are spread first.
+  using TargetKey = std::tuple<uint32_t, double, DiskId>;
+
+  const CodeSetTable& GetTable(MemberId id) const { return map_.code_tables[id.set.table.value]; }
+
+  // Returns nullptr if the report is about another membership.
+  const CodeSetMember* FindMember(MemberId id, uint64_t membership_version) const {
+    const CodeSetMember* member = editor_.FindMember(id);
+    return member != nullptr && editor_.GetSet(id.set).membership_version == membership_version ? member
+                                                                                                : nullptr;
+  }
+
+  TargetKey GetTargetKey(const DiskInfo& disk) const {
+    const MemberCounts& counts = disks_.GetCounts(disk.id);
+    return {counts.incomplete_count, (counts.member_count + 1.0) / static_cast<double>(disk.capacity_bytes),
+            disk.id};
+  }
+
+  std::optional<DiskId> ChooseTarget(MemberId id, bool needs_space) {
+    const auto [targets, is_new] = targets_.try_emplace(GetTable(id).pool);
+    for (size_t index = 0; is_new && index < map_.disks.size(); ++index) {
+      const DiskInfo& disk = map_.disks[index];
+      if (disk.pool == targets->first && disk.IsPlaceable() && disks_.monitor().IsConfirmedAfter(disk, {}))
+        targets->second.insert(GetTargetKey(disk));
+    }
+    const uint64_t byte_count = needs_space ? disks_.EstimateMemberBytes(editor_.GetSet(id.set), id.set) : 0;
+    for (const auto& [incomplete_count, load, target] : targets->second) {
+      const DiskInfo& disk = map_.disks[target.value];
+      if (!editor_.FindMember(id)->IsHeldBy(target) && editor_.CanJoin(id, disk) &&
+          disks_.monitor().GetFreeBytes(disk) >= (incomplete_count + 1) * byte_count)
+        return target;
+    }
+    // The disk that a move has left may take the member back.
+    for (const DiskId previous : editor_.FindMember(id)->previous_disks) {
+      const DiskInfo& disk = map_.disks[previous.value];
+      if (!needs_space && disk.IsPlaceable() && editor_.CanJoin(id, disk)) return previous;
+    }
+    return std::nullopt;
+  }
+
+  void ReplaceMember(MemberId id, DiskId target) {
+    const DiskInfo& disk = map_.disks[target.value];
+    CodeSetMember& member = editor_.InvalidateMember(id);
+    spdlog::debug("disk {} replaces disk {} in code set {}.{}", target, member.disk, id.set.table,
+                  id.set.index);
+    BeginMemberReplacement(member, target);
+    editor_.EditHeader(id.set.table).disk_digest = 0;
+    const auto targets = targets_.find(disk.pool);
+    const bool is_listed = targets != targets_.end() && targets->second.erase(GetTargetKey(disk)) != 0;
+    ++disks_.GetCounts(target).member_count;
+    ++disks_.GetCounts(target).incomplete_count;
+    if (is_listed) targets->second.insert(GetTargetKey(disk));
+  }
+
+  ChunkDisks& disks_;
+  CodeTableEditor& editor_;
+  const ClusterMap& map_;
+  std::vector<MemberId> full_members_;
+  std::map<PoolId, absl::btree_set<TargetKey>> targets_;
+};
+
+}  // namespace
+
+void PlanMemberChanges(ChunkDisks& disks, CodeTableEditor& editor, std::vector<DiskInfo>& disk_changes) {
+  MemberReplacer replacer(disks, editor);
+  for (const DiskInfo& disk : editor.map().disks) {
+    if (!disk.is_up || !replacer.ApplyReport(disk)) continue;
+    // An image from before the repair must not pass as this disk.
+    disk_changes.emplace_back(disk).sequence_floor = disks.monitor().GetHighestSequence(disk);
+  }
+  for (const DiskId id : disks.TakeReturnedDisks()) replacer.RestoreMembers(editor.map().disks[id.value]);
+  replacer.ReplaceUnsuitableMembers();
+}
+
+void RecordLostChunks(const std::set<DiskId>& disks, bool is_given_up, CodeTableEditor& editor) {
+  const auto is_listed = [&](DiskId disk) { return disks.contains(disk); };
+  VisitUsedMembers(editor.map(), [&](MemberId id, const CodeSetMember& old_member) {
+    if (!is_listed(old_member.disk) && std::ranges::none_of(old_member.previous_disks, is_listed)) return;
+    CodeSetMember& member = editor.InvalidateMember(id);
+    member.has_lost_chunks = true;
+    if (is_given_up) std::erase_if(member.previous_disks, is_listed);
+  });
+}
+
+}  // namespace fairfs
