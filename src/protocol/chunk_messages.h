@@ -80,6 +80,24 @@ struct ReadChunkRequest {
   RequestTag tag;
   uint64_t offset = 0;
   uint32_t length = 0;
+  bool is_relayed = false;  // As in ObjectTarget.
+};
+
+inline constexpr Duration kMaxHintLeadTime = 2s;
+
+// Announces that the capability's job will read `range` of a chunk, so that the disk reads it in one run. The
+// job is charged for that. Fails as ReadChunkRequest does.
+struct PrefetchChunkRequest {
+  static constexpr MessageType kType = 187;
+  static constexpr Access kAccess = Access::kAnyPeer;
+  using Reply = EmptyReply;
+
+  DiskId disk;
+  ChunkId chunk;
+  Capability capability;
+  ByteRange range;            // At most kMaxCellSize long.
+  Duration lead_time{};       // Until the first read is expected.
+  bool is_withdrawn = false;  // Takes an earlier announcement of `range` back.
 };
 
 struct ChunkSummary {

@@ -1,7 +1,5 @@
 #include "storage_server/chunk_service.h"
 
-#include "protocol/extent_messages.h"
-
 namespace fairfs {
 namespace {
 
@@ -25,10 +23,9 @@ Result<void> CheckSpace(ServedDisk& disk, JobId job, uint64_t length) {
 
 }  // namespace
 
-ChunkService::ChunkService(Executor& executor, Dispatcher& dispatcher, const CapabilityKey& capability_key,
+ChunkService::ChunkService(Executor& executor, Dispatcher& dispatcher, 
                            RequestAdmitter& admitter, DiskFinder find_disk)
     : executor_(executor),
-      capability_key_(capability_key),
       admitter_(admitter),
       find_disk_(std::move(find_disk)) {
   dispatcher.Register<CreateChunkRequest>(
@@ -40,10 +37,6 @@ ChunkService::ChunkService(Executor& executor, Dispatcher& dispatcher, const Cap
   dispatcher.Register<SealChunkRequest>([this](const Peer&, const SealChunkRequest& request, auto done) {
     SealChunk(request, std::move(done));
   });
-  dispatcher.RegisterWithPayload<ReadChunkRequest>(
-      [this](const Peer& peer, const auto& request, const Buffer&, auto done) {
-        ReadChunk(peer, request, std::move(done));
-      });
   dispatcher.Register<ListChunksRequest>([this](const Peer&, const ListChunksRequest& request, auto done) {
     const Result<ServedDisk*> disk = find_disk_(request.disk);
     if (!disk) return done(ForwardError(disk));
@@ -138,44 +131,6 @@ void ChunkService::SealChunk(const SealChunkRequest& request, Callback<SealChunk
       [incarnation = found->first->incarnation(), done = std::move(done)](Result<void> result) mutable {
         if (!result) return done(ForwardError(result));
         done(SealChunkReply{incarnation});
-      });
-}
-
-void ChunkService::ReadChunk(const Peer& peer, const ReadChunkRequest& request,
-                             ReplyCallback<ReadChunkRequest> done) {
-  const Result<void> allowed = capability_key_.CheckAccess(
-      peer, request.capability, {request.file, FileAccess::kRead, request.tag.job}, executor_.GetWallTime());
-  const Result<ServedDisk*> found = allowed ? find_disk_(request.disk) : ForwardError(allowed);
-  if (!found) return done(ForwardError(found));
-  ServedDisk& disk = **found;
-  if (const auto summary = GetChunks(disk).FindChunk(request.chunk);
-      !summary || summary->file != request.file) {
-    return done(MakeError(ErrorCode::kNotFound, "disk {} does not have {} of file {}", request.disk,
-                          FormatChunkId(request.chunk), request.file));
-  }
-  const RequestTag& tag = request.tag;
-  const uint64_t size = std::min<uint64_t>(request.length, kMaxPieceLength);
-  if (const auto deferral = disk.admission().Admit(tag, /*is_write=*/false, size))
-    return done(WithPayload<ReadChunkReply>{{*deferral}});
-  auto finish = [this, &disk, tag, size, start_time = executor_.GetTime(),
-                 done = std::move(done)](Result<WithPayload<ReadChunkReply>> reply) mutable {
-    admitter_.FinishRequest(disk, tag, /*is_write=*/false, size, start_time,
-                            reply ? &reply->body.receipt : nullptr);
-    done(std::move(reply));
-  };
-  GetChunks(disk).PlanChunkRead(
-      request.chunk, request.offset, request.length,
-      [&disk, tag, finish = std::move(finish)](Result<ReadPlan> plan) mutable {
-        if (!plan) return finish(ForwardError(plan));
-        std::vector<uint32_t> checksums = ListPieceChecksums(*plan);
-        // The engine's read-ahead follows file offsets across replica groups, which a chunk does not have.
-        disk.engine()->SubmitRead(
-            tag, std::move(*plan), kNoReadAhead,
-            [checksums = std::move(checksums), finish = std::move(finish)](Result<ServedRead> read) mutable {
-              if (!read) return finish(ForwardError(read));
-              finish(
-                  WithPayload<ReadChunkReply>{{read->receipt, std::move(checksums)}, std::move(read->data)});
-            });
       });
 }
 

@@ -1,10 +1,9 @@
-// Serves the requests of protocol/chunk_messages.h for the disks of one shard.
+// Serves the requests of protocol/chunk_messages.h, except reads, for the disks of one shard.
 #pragma once
 
 #include <functional>
 #include <map>
 
-#include "security/capability_key.h"
 #include "storage_server/request_admitter.h"
 #include "store/chunk_store.h"
 
@@ -17,7 +16,7 @@ class ChunkService {
   using DiskFinder = std::function<Result<ServedDisk*>(DiskId)>;
 
   // The arguments and the disks must outlive this object.
-  ChunkService(Executor& executor, Dispatcher& dispatcher, const CapabilityKey& capability_key,
+  ChunkService(Executor& executor, Dispatcher& dispatcher, 
                RequestAdmitter& admitter, DiskFinder find_disk);
 
  private:
@@ -35,11 +34,9 @@ class ChunkService {
   Result<EmptyReply> CreateChunk(const CreateChunkRequest& request);
   void WriteChunk(WriteChunkRequest request, Buffer payload, ReplyCallback<WriteChunkRequest> done);
   void SealChunk(const SealChunkRequest& request, Callback<SealChunkReply> done);
-  void ReadChunk(const Peer& peer, const ReadChunkRequest& request, ReplyCallback<ReadChunkRequest> done);
   void DeleteChunks(DeleteChunksRequest request, Callback<EmptyReply> done);
 
   Executor& executor_;
-  const CapabilityKey& capability_key_;
   RequestAdmitter& admitter_;
   const DiskFinder find_disk_;
   std::map<UploadTarget, Upload> uploads_;  // Sealed ones stay, for repeated requests.

@@ -98,6 +98,11 @@ void DiskEngine::SubmitRead(const RequestTag& tag, ReadPlan plan, uint32_t strea
   RequestDispatch();
 }
 
+void DiskEngine::AddChunkHint(JobId job_id, const ChunkHint& hint) {
+  reader_.AddChunkHint(GetJob(job_id), hint);
+  RequestDispatch();
+}
+
 void DiskEngine::FenceGroup(GroupId group, Task done) {
   for (auto& [id, job] : jobs_) {
     if (job.writes.empty()) continue;
@@ -319,8 +324,7 @@ void DiskEngine::SetTimer(TimePoint time) {
 }
 
 void DiskEngine::RemoveIdleState() {
-  reader_.read_ahead().ExpireRuns();
-  reader_.cache().ExpireLargeChunks();
+  if (reader_.RemoveIdleState()) RequestDispatch();
   const auto cleaner = jobs_.find(kCleanJob);
   const Duration cleaning_time = cleaner == jobs_.end() ? 0s : cleaner->second.recent_device_time;
   store_.SetSpareTime(recent_device_time_ - cleaning_time < kMaxSpareDiskTime);

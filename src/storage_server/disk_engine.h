@@ -33,6 +33,7 @@ class DiskEngine final : public ReplicaStorage, public StoreScheduler {
   const TurnCounters& GetTurnCounters() const { return fair_queue_.counters(); }
   const DevicePipeline& pipeline() const { return pipeline_; }
   void SetSlowdownHandler(Task handler) { pipeline_.SetSlowdownHandler(std::move(handler)); }
+  void AddChunkHint(JobId job, const ChunkHint& hint);
 
   Store& GetStore() override;
   void SubmitWrite(const RequestTag& tag, bool is_replica, Record record, Buffer payload,

@@ -41,7 +41,8 @@ DiskReader::DiskReader(Executor& executor, BlockDevice& device, Store& store, De
       on_completion_(std::move(on_completion)),
       cache_(options.cache_bytes),
       read_ahead_(executor, store, cache_, options.cache_bytes / 8 * 7,
-                  [this](DiskRange range, ChunkList& chunks) { Prefetch(range, chunks); }) {}
+                  [this](DiskRange range, ChunkList& chunks) { Prefetch(range, chunks); }),
+ chunk_read_ahead_(executor, store, cache_, options.cache_bytes / 16 * 15) {}
 
 void DiskReader::SubmitRead(JobState& job, const RequestTag& tag, ReadPlan plan, uint32_t streaming_unit,
                             bool is_throttled, Callback<ServedRead> done) {
@@ -58,6 +59,24 @@ void DiskReader::SubmitRead(JobState& job, const RequestTag& tag, ReadPlan plan,
     submitting_job_ = &job;
     read_ahead_.HandleRead(job.id, request.plan, streaming_unit, is_new, is_throttled);
   }
+  chunk_read_ahead_.HandleRead(job, request.plan);
+  RefillQueues();
+}
+
+void DiskReader::AddChunkHint(JobState& job, const ChunkHint& hint) {
+  if (!options_.is_read_ahead_enabled) return;
+  chunk_read_ahead_.AddHint(job, hint);
+  RefillQueues();
+}
+
+void DiskReader::RefillQueues() { chunk_read_ahead_.RefillQueues(GetMaxChunkLength(), changed_jobs_); }
+
+bool DiskReader::RemoveIdleState() {
+  read_ahead_.ExpireRuns();
+  chunk_read_ahead_.ExpireHints();
+  cache_.ExpireLargeChunks();
+  RefillQueues();
+  return !changed_jobs_.empty();
 }
 
 void DiskReader::SubmitRawRead(JobState& job, DiskRange range, Callback<Buffer> done) {
@@ -122,14 +141,19 @@ void DiskReader::Prefetch(DiskRange range, ChunkList& chunks) {
 Service DiskReader::ServeJob(JobState& job) {
   const TimePoint now = executor_.GetTime();
   const uint64_t max_length = options_.is_merging_enabled ? GetMaxChunkLength() : 0;
-  ChunkList batch = job.reads.PopBatch(now, max_length, kMaxMergedGap, job.IsSorted(options_),
+  const std::optional<uint64_t> run_address =
+      options_.is_sorting_enabled ? chunk_read_ahead_.ChooseAddress(job, GetMaxChunkLength()) : std::nullopt;
+  ChunkList batch = run_address ? job.reads.PopBatchAt(*run_address, max_length, kMaxMergedGap) :
+  job.reads.PopBatch(now, max_length, kMaxMergedGap, job.IsSorted(options_),
                                        /*has_deadline=*/!IsBackgroundJob(job.id));
+  if (run_address) chunk_read_ahead_.AdvanceRun(job, batch.back()->end());
   Service service;
   for (const auto& chunk : batch) {
     chunk->state = Chunk::State::kInFlight;
     ++chunk->pin_count;
-    // Read-ahead is charged when it is requested, so that shares count only what applications receive.
-    if (chunk->waiters.empty()) {
+    // Read-ahead is charged when it is requested, so that shares count only what applications receive. A run
+    // reads what the job has announced, so it is charged at once.
+    if (chunk->waiters.empty() && !run_address) {
       chunk->prepaid_bytes = 0;
     } else {
       // A small read pays only for its own part of the blocks. A later read of the rest pays as a cache hit.
@@ -148,8 +172,10 @@ Service DiskReader::ServeJob(JobState& job) {
                  job.counters.device_time += pipeline_.EndOperation(id);
                  --job.reference_count;
                  CompleteDeviceRead(batch, range, now, data);
+                 RefillQueues();
                  on_completion_();
                });
+  RefillQueues();
   return service;
 }
 
@@ -274,8 +300,8 @@ void DiskReader::CompleteRequest(PendingRead& request) {
 void DiskReader::AddCounters(DiskCounters& counters) const {
   counters.read_error_count += error_count_;
   counters.cache_hit_count += hit_count_;
-  counters.prefetched_bytes += read_ahead_.prefetched_bytes();
-  counters.unused_prefetched_bytes += read_ahead_.unused_bytes();
+  counters.prefetched_bytes += read_ahead_.prefetched_bytes() + chunk_read_ahead_.prefetched_bytes();
+  counters.unused_prefetched_bytes += read_ahead_.unused_bytes() + chunk_read_ahead_.unused_bytes();
   counters.cached_bytes += cache_.used_bytes();
   counters.pending_request_count += requests_.size();
 }

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "replication/replica_storage.h"
+#include "storage_server/chunk_read_ahead.h"
 #include "storage_server/device_pipeline.h"
 #include "storage_server/job_state.h"
 #include "storage_server/read_ahead.h"
@@ -36,11 +37,15 @@ class DiskReader {
   void SubmitRead(JobState& job, const RequestTag& tag, ReadPlan plan, uint32_t streaming_unit,
                   bool is_throttled, Callback<ServedRead> done);
   void SubmitRawRead(JobState& job, DiskRange range, Callback<Buffer> done);
+  void AddChunkHint(JobState& job, const ChunkHint& hint);
+  // Forgets idle read-ahead and cached streams. Must be called periodically.
+  // Returns true if that has made room for more read-ahead.
+  bool RemoveIdleState();
   // Submits one device read. Requires `job.reads.HasChunks()`.
   Service ServeJob(JobState& job);
   // Completes about one slice of `job.cache_hits`, which must not be empty.
   Service ServeCacheHits(JobState& job);
-  // Returns the jobs whose `cache_hits` have grown.
+  // Returns the jobs whose `cache_hits` or read-ahead have grown.
   std::vector<JobState*> TakeChangedJobs() { return std::exchange(changed_jobs_, {}); }
 
   ReadCache& cache() { return cache_; }
@@ -51,6 +56,7 @@ class DiskReader {
   // Pins and queues the chunks of `request`. Returns true if it created any.
   bool StartRequest(PendingRead& request, bool is_private);
   PendingRead& AddRequest(JobState& job);
+  void RefillQueues();
   void Prefetch(DiskRange range, ChunkList& chunks);
   void CompleteDeviceRead(const ChunkList& batch, DiskRange range, TimePoint dispatch_time,
                           const Result<Buffer>& data);
@@ -67,6 +73,7 @@ class DiskReader {
   Task on_completion_;
   ReadCache cache_;
   ReadAhead read_ahead_;
+  ChunkReadAhead chunk_read_ahead_;
   std::list<PendingRead> requests_;
   JobState* submitting_job_ = nullptr;  // The job that read-ahead works for.
   std::vector<JobState*> changed_jobs_;

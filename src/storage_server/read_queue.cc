@@ -67,7 +67,16 @@ ChunkList ReadQueue::PopBatch(TimePoint now, uint64_t max_length, uint64_t max_g
       jump_time_ = now;
     }
   }
-  auto entry = SkipFinished(chunks_.lower_bound(sweep_address_));
+  return PopBatchAt(sweep_address_, max_length, max_gap);
+}
+
+const Chunk* ReadQueue::FindQueued(DiskRange range) {
+  const auto entry = SkipFinished(chunks_.lower_bound(range.address));
+  return entry == chunks_.end() || entry->first - range.address >= range.length ? nullptr : entry->second.get();
+}
+
+ChunkList ReadQueue::PopBatchAt(uint64_t address, uint64_t max_length, uint64_t max_gap) {
+  auto entry = SkipFinished(chunks_.lower_bound(address));
   if (entry == chunks_.end()) entry = SkipFinished(chunks_.begin());
 
   ChunkList batch;

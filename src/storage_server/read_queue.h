@@ -28,6 +28,10 @@ class ReadQueue {
   // one) and are at most `max_gap` apart. Requires HasChunks. Unless `is_sorted`, it starts at the oldest.
   // With `has_deadline`, it also does so if the oldest has waited for long.
   ChunkList PopBatch(TimePoint now, uint64_t max_length, uint64_t max_gap, bool is_sorted, bool has_deadline);
+  // Returns the first queued chunk that starts in `range`, or nullptr.
+  const Chunk* FindQueued(DiskRange range);
+  // As PopBatch, from the first queued chunk at or after `address`.
+  ChunkList PopBatchAt(uint64_t address, uint64_t max_length, uint64_t max_gap);
 
  private:
   using ChunkMap = absl::btree_multimap<uint64_t, std::shared_ptr<Chunk>>;

@@ -9,7 +9,7 @@
 #include "common/clock_origin.h"
 #include "scheduler/counter_exchange.h"
 #include "security/capability_key.h"
-#include "storage_server/chunk_service.h"
+#include "storage_server/chunk_read_service.h"
 #include "storage_server/heartbeat_sender.h"
 #include "storage_server/request_admitter.h"
 #include "storage_server/served_disk.h"
@@ -77,7 +77,9 @@ class StorageShard final : private HeartbeatSender::Listener {
   RequestAdmitter admitter_{executor_, transport_, recorder_};
   std::vector<std::unique_ptr<ServedDisk>> disks_;
   std::map<uint32_t, std::string> open_failures_;
-  ChunkService chunks_{executor_, dispatcher_, options_.capability_key, admitter_,
+  ChunkService chunks_{executor_, dispatcher_, admitter_,
+                       [this](DiskId id) { return FindDisk(id); }};
+  ChunkReadService chunk_reads_{executor_, transport_, dispatcher_, map(), options_.capability_key, admitter_,
                        [this](DiskId id) { return FindDisk(id); }};
 };
 

@@ -1,0 +1,114 @@
+#include "storage_server/chunk_read_service.h"
+
+#include "common/checksum.h"
+#include "protocol/extent_messages.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kRelayTimeout = 30s;
+// A reader of a disk that hangs decodes its data from the others.
+constexpr Duration kMaxStallTime = 1s;
+
+ChunkStore& GetChunks(ServedDisk& disk) { return disk.engine()->GetStore().GetChunks(); }
+
+}  // namespace
+
+ChunkReadService::ChunkReadService(Executor& executor, Transport& transport, Dispatcher& dispatcher,
+                                   const ClusterMap& map, const CapabilityKey& capability_key,
+                                   RequestAdmitter& admitter, ChunkService::DiskFinder find_disk)
+    : executor_(executor),
+      transport_(transport),
+      map_(map),
+      capability_key_(capability_key),
+      admitter_(admitter),
+      find_disk_(std::move(find_disk)) {
+  dispatcher.RegisterWithPayload<ReadChunkRequest>(
+      [this](const Peer& peer, const ReadChunkRequest& request, const Buffer&, auto done) {
+        const Result<void> allowed = CheckAccess(peer, request.capability, request.file, request.tag.job);
+        if (!allowed) return done(ForwardError(allowed));
+        request.is_relayed ? RelayRead(request, std::move(done)) : ReadChunk(request, std::move(done));
+      });
+  dispatcher.Register<PrefetchChunkRequest>(
+      [this](const Peer& peer, const auto& request, auto done) { done(PrefetchChunk(peer, request)); });
+}
+
+Result<void> ChunkReadService::CheckAccess(const Peer& peer, const Capability& capability, FileId file,
+                                           JobId job) const {
+  return capability_key_.CheckAccess(peer, capability, {file, FileAccess::kRead, job}, executor_.GetWallTime());
+}
+
+Result<std::pair<ServedDisk*, ChunkSummary>> ChunkReadService::FindChunk(DiskId disk_id, const ChunkId& chunk,
+                                                                         FileId file) const {
+  const Result<ServedDisk*> disk = find_disk_(disk_id);
+  FAIRFS_RETURN_IF_ERROR(disk);
+  const std::optional<ChunkSummary> summary = GetChunks(**disk).FindChunk(chunk);
+  if (summary && summary->file == file) return std::pair(*disk, *summary);
+  return MakeError(ErrorCode::kNotFound, "disk {} does not have {} of file {}", disk_id, FormatChunkId(chunk), file);
+}
+
+void ChunkReadService::RelayRead(ReadChunkRequest request, ReplyCallback<ReadChunkRequest> done) {
+  const DiskInfo* disk = map_.FindDisk(request.disk);
+  if (disk == nullptr)
+    return done(MakeError(ErrorCode::kUnavailable, "disk {} is not in the cluster map", request.disk));
+  request.is_relayed = false;
+  SendRequest(transport_, disk->address, Lane::kData, request, Buffer(), kRelayTimeout, std::move(done));
+}
+
+void ChunkReadService::ReadChunk(const ReadChunkRequest& request, ReplyCallback<ReadChunkRequest> done) {
+  const auto found = FindChunk(request.disk, request.chunk, request.file);
+  if (!found) return done(ForwardError(found));
+  ServedDisk& disk = *found->first;
+  if (const Duration stall_time = disk.engine()->GetStallTime(); stall_time > kMaxStallTime) {
+    return done(MakeError(ErrorCode::kUnavailable, "an operation of disk {} has been in progress for {:.1f} s",
+                          request.disk, ConvertToSeconds(stall_time)));
+  }
+  const RequestTag& tag = request.tag;
+  const uint64_t size = std::min<uint64_t>(request.length, kMaxPieceLength);
+  if (const auto deferral = disk.admission().Admit(tag, /*is_write=*/false, size))
+    return done(WithPayload<ReadChunkReply>{{*deferral}});
+  auto finish = [this, &disk, tag, size, start_time = executor_.GetTime(),
+                 done = std::move(done)](Result<WithPayload<ReadChunkReply>> reply) mutable {
+    admitter_.FinishRequest(disk, tag, /*is_write=*/false, size, start_time,
+                            reply ? &reply->body.receipt : nullptr);
+    done(std::move(reply));
+  };
+  GetChunks(disk).PlanChunkRead(
+      request.chunk, request.offset, request.length,
+      [&disk, tag, finish = std::move(finish)](Result<ReadPlan> plan) mutable {
+        if (!plan) return finish(ForwardError(plan));
+        std::vector<uint32_t> checksums = ListPieceChecksums(*plan);
+        disk.engine()->SubmitRead(
+            tag, std::move(*plan), kNoReadAhead,
+            [checksums = std::move(checksums), finish = std::move(finish)](Result<ServedRead> read) mutable {
+              if (!read) return finish(ForwardError(read));
+              finish(
+                  WithPayload<ReadChunkReply>{{read->receipt, std::move(checksums)}, std::move(read->data)});
+            });
+      });
+}
+
+Result<EmptyReply> ChunkReadService::PrefetchChunk(const Peer& peer, const PrefetchChunkRequest& request) {
+  const Capability& capability = request.capability;
+  FAIRFS_RETURN_IF_ERROR(CheckAccess(peer, capability, capability.file, capability.job));
+  const auto found = FindChunk(request.disk, request.chunk, capability.file);
+  FAIRFS_RETURN_IF_ERROR(found);
+  const auto [disk, summary] = *found;
+  const ByteRange range = request.range;
+  if (range.begin >= range.end || range.end > summary.length || range.end - range.begin > kMaxCellSize) {
+    return MakeError(ErrorCode::kInvalidArgument, "range [{}, {}) is empty, longer than {} or past the chunk's {} bytes",
+                     range.begin, range.end, kMaxCellSize, summary.length);
+  }
+  const TimePoint need_time = executor_.GetTime() + std::clamp<Duration>(request.lead_time, 0s, kMaxHintLeadTime);
+  // This loads the index page, and gives the object and the offset of the chunk's data.
+  GetChunks(*disk).PlanChunkRead(
+      request.chunk, 0, std::min<uint64_t>(summary.length, kChecksumBlockSize),
+      [disk = disk, job = capability.job, range, need_time, is_withdrawn = request.is_withdrawn](const Result<ReadPlan>& plan) {
+        if (!plan) return;
+        disk->engine()->AddChunkHint(
+            job, {plan->object, {plan->offset + range.begin, plan->offset + range.end}, need_time, is_withdrawn});
+      });
+  return EmptyReply();
+}
+
+}  // namespace fairfs
