@@ -1,5 +1,5 @@
 fairfs_add_component(client
-  DEPENDS fairfs_protocol fairfs_rpc fairfs_security absl::inlined_vector absl::node_hash_map
+  DEPENDS fairfs_protocol fairfs_erasure fairfs_rpc fairfs_security absl::inlined_vector absl::node_hash_map
   TEST_DEPENDS fairfs_metadata fairfs_storage_server
   TEST_SHARD_COUNT 24)
 

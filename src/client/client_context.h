@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "client/base_reader.h"
 #include "client/client_core.h"
 #include "client/contents_leases.h"
 #include "client/deadline_monitor.h"
@@ -55,6 +56,7 @@ struct ClientContext {
   Session session;
   LeaseClient leases;
   StorageClient storage;
+  BaseReader bases{executor, transport, map_cache, storage};
   // The data that read-ahead holds for all files. Its buffers may outlive this object.
   const std::shared_ptr<uint64_t> read_ahead_bytes = std::make_shared<uint64_t>();
   std::map<FileId, std::shared_ptr<SharedFile>> open_files;

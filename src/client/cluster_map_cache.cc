@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kPollTimeout = 1s;
 constexpr Duration kLeaderPollInterval = 1s;
+constexpr Duration kMinRefreshInterval = 100ms;
 // A client that lacks this many groups asks a storage shard first, and the leader only for the rest.
 constexpr uint64_t kMinBulkGroupCount = 256;
 constexpr Duration kBulkFetchTimeout = 200ms;
@@ -105,6 +106,25 @@ void ClusterMapCache::FetchGroup(GroupId group) {
   is_polling_ = true;
   SendRequest(transport_, disk.address, GetClusterMapRequest{map_.version}, kBulkFetchTimeout,
               [this](const Result<ClusterMapUpdate>& update) { HandleFetchReply(update); });
+}
+
+void ClusterMapCache::Refresh(Callback<void> done) {
+  refresh_waiters_.push_back(std::move(done));
+  SendRefreshRequest();
+}
+
+void ClusterMapCache::SendRefreshRequest() {
+  if (refresh_waiters_.empty() || std::exchange(is_refreshing_, true)) return;
+  metadata_.SendOnce(
+      GetClusterMapRequest{map_.version}, kPollTimeout,
+      [this, waiters = std::exchange(refresh_waiters_, {})](const Result<ClusterMapUpdate>& update) mutable {
+        ApplyUpdate(update);
+        for (Callback<void>& waiter : waiters) waiter(update ? Result<void>() : ForwardError(update));
+        executor_.ScheduleAfter(kMinRefreshInterval, [this] {
+          is_refreshing_ = false;
+          SendRefreshRequest();
+        });
+      });
 }
 
 void ClusterMapCache::ConnectToShards(Lane lane) {

@@ -25,11 +25,14 @@ class ClusterMapCache {
   void PollShard(const Address& address);
   // Polls, retrying for a few seconds, until the map has `group`.
   void FetchGroup(GroupId group);
+  // Runs `done`, from a later task, with the outcome of a request to the leader that follows this call.
+  void Refresh(Callback<void> done);
   // Fetches the map and connects `lane` to the shards that are up, once. Large clusters are left out.
   void ConnectToShards(Lane lane);
 
  private:
   void PollLeader(Duration min_interval);
+  void SendRefreshRequest();
   void HandleFetchReply(const Result<ClusterMapUpdate>& update);
   void ApplyUpdate(const Result<ClusterMapUpdate>& update);
 
@@ -39,6 +42,8 @@ class ClusterMapCache {
   ClusterMap map_;
   Task on_change_;
   std::array<bool, 2> is_lane_connected_{};
+  std::vector<Callback<void>> refresh_waiters_;  // For the next request.
+  bool is_refreshing_ = false;
   bool is_polling_ = false;
   bool is_polling_shard_ = false;
   TimePoint poll_time_;

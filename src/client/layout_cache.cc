@@ -2,6 +2,9 @@
 
 #include <bit>
 
+#include "protocol/migration.h"
+#include "protocol/retirement.h"
+
 namespace fairfs {
 namespace {
 
@@ -16,7 +19,8 @@ bool HasValidWeights(const std::vector<StripeTarget>& targets) {
 
 bool IsValidLayout(const SegmentLayout& layout) {
   return ValidateStripeUnit(layout.stripe_unit) && HasValidWeights(layout.targets) &&
-         std::ranges::all_of(layout.moves, HasValidWeights, &LayoutMove::targets);
+         std::ranges::all_of(layout.moves, HasValidWeights, &LayoutMove::targets) &&
+         ValidateSegmentBases(layout.bases);
 }
 
 }  // namespace
@@ -28,16 +32,38 @@ Result<void> ValidateFileView(const FileView& view) {
   }
   const auto invalid = std::ranges::find_if_not(view.segments, IsValidLayout);
   if (invalid == view.segments.end()) return {};
-  return MakeError(ErrorCode::kProtocolError, "segment {} of file {} has stripe_unit {} and {} targets",
-                   invalid->index, view.attributes.inode, invalid->stripe_unit, invalid->targets.size());
+  return MakeError(ErrorCode::kProtocolError,
+                   "segment {} of file {} has stripe_unit {}, {} targets and {} bases", invalid->index,
+                   view.attributes.inode, invalid->stripe_unit, invalid->targets.size(),
+                   invalid->bases.bases.size());
 }
 
 const StripeMap* LayoutCache::FindLayout(uint32_t index) const {
   const auto entry = layouts_.find(index);
-  return entry == layouts_.end() ? nullptr : &entry->second;
+  return entry == layouts_.end() ? nullptr : &entry->second.map;
 }
 
-void LayoutCache::InstallView(FileView view) {
+std::shared_ptr<const BaseMap> LayoutCache::FindBaseMap(uint64_t offset) {
+  const auto entry = layouts_.find(GetSegmentIndex(offset, segment_size_));
+  if (entry == layouts_.end()) return nullptr;
+  const SegmentBases& bases = entry->second.map.layout().bases;
+  const BaseRecord* base = FindBase(bases, offset);
+  if (base == nullptr) return nullptr;
+  entry->second.base_maps.resize(bases.bases.size());
+  std::shared_ptr<const BaseMap>& map = entry->second.base_maps[base - bases.bases.data()];
+  if (!map) map = std::make_shared<BaseMap>(*base);
+  return map;
+}
+
+bool LayoutCache::IsUnitRetired(uint64_t offset, std::optional<uint64_t> min_request_count) const {
+  const auto entry = layouts_.find(GetSegmentIndex(offset, segment_size_));
+  if (entry == layouts_.end() || (min_request_count && entry->second.request_number <= *min_request_count))
+    return false;
+  const StripeMap& map = entry->second.map;
+  return IsRetired(map.layout().bases, map.GetGroup(offset), offset);
+}
+
+void LayoutCache::InstallView(FileView view, uint64_t request_number) {
   ObserveGeneration(view.generation);
   if (view.generation < generation_) return;
   lost_ranges_ = std::move(view.lost_ranges);
@@ -47,9 +73,13 @@ void LayoutCache::InstallView(FileView view) {
   for (SegmentLayout& layout : view.segments) {
     const uint32_t index = layout.index;
     const StripeMap* cached = FindLayout(index);
-    if (cached != nullptr && cached->layout().generation >= layout.generation) continue;
+    // The bases change within a generation. A layout whose bases are out of date is refused and fetched
+    // again.
+    const uint64_t min_generation =
+        cached == nullptr ? 0 : cached->layout().generation + (request_number == 0 ? 1 : 0);
+    if (layout.generation < min_generation) continue;
     context_.map_cache.FetchGroup(ListLayoutGroups(layout).back());
-    layouts_.insert_or_assign(index, StripeMap(std::move(layout)));
+    layouts_.insert_or_assign(index, Entry{StripeMap(std::move(layout)), request_number});
   }
   EvictLayouts(recent_index);
 }
@@ -114,6 +144,7 @@ void LayoutCache::SendNextRequest() {
   });
   if (waiters_.empty()) return;
   is_request_in_flight_ = true;
+  ++request_count_;
   for (Waiter& waiter : waiters_) waiter.precedes_request = true;
   const auto blocked = std::ranges::find_if(waiters_, [](const Waiter& waiter) { return !!waiter.done; });
   const LayoutDemand& demand = (blocked == waiters_.end() ? waiters_.front() : *blocked).demand;
@@ -155,7 +186,7 @@ void LayoutCache::HandleReply(const GetSegmentsRequest& request, const HandleSta
   }
   const bool is_current = view && view->generation >= generation_;
   const bool has_failed = !view && ClassifyError(view.error().code) == ErrorClass::kPermanent;
-  if (view) InstallView(std::move(*view));
+  if (view) InstallView(std::move(*view), request_count_);
 
   std::vector<std::pair<Callback<bool>, Result<bool>>> completions;
   for (Waiter& waiter : std::exchange(waiters_, {})) {
@@ -163,7 +194,7 @@ void LayoutCache::HandleReply(const GetSegmentsRequest& request, const HandleSta
     const bool is_covered = waiter.precedes_request && demand.index >= request.first_index &&
                             demand.index - request.first_index < request.count;
     const bool needs_allocation = demand.write_size != 0;
-    if (layouts_.contains(demand.index)) {
+    if (layouts_.contains(demand.index) && (!demand.must_be_fresh || (is_current && is_covered))) {
       completions.emplace_back(std::move(waiter.done), true);
     } else if (is_current && is_covered && !needs_allocation) {
       completions.emplace_back(std::move(waiter.done), false);

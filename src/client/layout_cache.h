@@ -16,7 +16,8 @@ Result<void> ValidateFileView(const FileView& view);
 struct LayoutDemand {
   std::shared_ptr<HandleState> handle;
   uint32_t index = 0;
-  uint64_t write_size = 0;  // If not zero, a missing segment is allocated for writes of this size.
+  uint64_t write_size = 0;     // If not zero, a missing segment is allocated for writes of this size.
+  bool must_be_fresh = false;  // Only a request that follows the demand satisfies it.
 };
 
 // Has at most one request in flight.
@@ -30,6 +31,13 @@ class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
   uint64_t generation() const { return generation_; }
   // The pointer is valid until the next change to the cache.
   const StripeMap* FindLayout(uint32_t index) const;
+  // Returns the base whose range contains `offset`, or null if there is none or its layout is not cached.
+  std::shared_ptr<const BaseMap> FindBaseMap(uint64_t offset);
+  // The number of layout requests so far.
+  uint64_t request_count() const { return request_count_; }
+  // True if a cached layout that followed at least `min_request_count` requests says that the group of the
+  // stripe unit at `offset` had none of its data.
+  bool IsUnitRetired(uint64_t offset, std::optional<uint64_t> min_request_count) const;
   // Returns kMinStripeUnit if the layout at `offset` is not cached.
   uint32_t GetStripeUnit(uint64_t offset) const;
 
@@ -38,7 +46,7 @@ class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
   const std::vector<ByteRange>& lost_ranges() const { return lost_ranges_; }
 
   // `view` must be valid. A view of an older generation is ignored.
-  void InstallView(FileView view);
+  void InstallView(FileView view, uint64_t request_number = 0);
   void ObserveGeneration(uint64_t generation);
   // Returns ObjectTarget::generation for a cached layout.
   uint64_t GetTargetGeneration(const StripeMap& map) const {
@@ -58,6 +66,13 @@ class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
   void DiscardWaiters() { waiters_.clear(); }
 
  private:
+  struct Entry {
+    StripeMap map;
+    uint64_t request_number = 0;  // Counted from 1; 0 if another kind of request has supplied it.
+    std::vector<std::shared_ptr<const BaseMap>>
+        base_maps;  // Parallel to the layout's bases; built on demand.
+  };
+
   struct Waiter {
     LayoutDemand demand;
     Deadline deadline;
@@ -75,7 +90,8 @@ class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
   uint64_t generation_ = 0;
   std::vector<GenerationRange> lost_generations_;
   std::vector<ByteRange> lost_ranges_;
-  std::map<uint32_t, StripeMap> layouts_;
+  std::map<uint32_t, Entry> layouts_;
+  uint64_t request_count_ = 0;
   std::vector<Waiter> waiters_;
   bool is_request_in_flight_ = false;
 };

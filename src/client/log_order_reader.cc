@@ -134,7 +134,7 @@ bool LogOrderReader::HasSmallUnits(uint64_t offset) const {
   const StripeMap* map =
       layouts_->FindLayout(GetSegmentIndex(std::max(offset, kFirstSegmentSize), layouts_->segment_size()));
   if (map == nullptr) map = layouts_->FindLayout(1);
-  return map != nullptr && map->layout().stripe_unit <= kMaxUnit &&
+  return map != nullptr && map->layout().bases.bases.empty() && map->layout().stripe_unit <= kMaxUnit &&
          map->layout().targets.size() <= kMaxGroupCount;
 }
 

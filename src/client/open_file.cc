@@ -395,9 +395,13 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
       context_.session.RemoveHandle(session_key_);
       if (buffer_grant_) access_.file->write_behind.RemoveGrant(buffer_grant_);
       access_.file->log_order_reader->RemoveHandle(handle);
+      access_.file->chunk_prefetcher.RemoveHandle(handle);
       std::erase(access_.file->lock_holders, access_.handle);
       if (handle.is_writable()) access_.file->write_lease->RemoveHandle(handle);
-      if (--access_.file->handle_count == 0) context_.open_files.erase(handle.file());
+      if (--access_.file->handle_count == 0) {
+        access_.file->base_lease.Release();
+        context_.open_files.erase(handle.file());
+      }
       if (!handle.is_writable()) {
         handle.Close([](Result<void>) {});
         return context_.PostResult(std::move(done), {});
@@ -549,6 +553,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
         access_.file->log_order_reader->TryRead(access_, last, attributes_.size, deadline, done);
     if (!is_read_ahead) StartRead(access_, extents, is_streaming, std::move(deadline), std::move(done));
     if (!last.data.empty()) PrefetchLayouts(last.offset, stride, /*write_size=*/0);
+    access_.file->chunk_prefetcher.RecordReads(access_.handle, extents);
   }
 
   // Resolves the segment of the next access, and the one that a sequential stream is about to enter. That

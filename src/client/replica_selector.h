@@ -34,6 +34,7 @@ class ReplicaSelector {
   void RecordReply(DiskId disk, TimePoint now) { GetState(disk).reply_time = now; }
   void RecordFailure(DiskId disk, TimePoint now) { GetState(disk).failure_time = now; }
   TimePoint GetReplyTime(DiskId disk) { return GetState(disk).reply_time; }
+  bool IsSuspect(DiskId disk, TimePoint now);
 
  private:
   struct DiskState {
@@ -48,7 +49,6 @@ class ReplicaSelector {
   DiskId& GetRedirectingDisk(const ObjectId& object);
   DiskState& GetState(DiskId disk);
   Duration EstimateWait(DiskId disk, TimePoint now);
-  bool IsSuspect(DiskId disk, TimePoint now);
 
   std::vector<DiskState> disks_;
   // By a hash of the object. A collision costs a redirection.

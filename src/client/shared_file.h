@@ -5,6 +5,8 @@
 #include <map>
 #include <memory>
 
+#include "client/base_lease.h"
+#include "client/chunk_prefetcher.h"
 #include "client/layout_cache.h"
 #include "client/log_order_reader.h"
 #include "client/settled_size.h"
@@ -27,7 +29,9 @@ struct SharedFile {
         settled_size(std::make_shared<SettledSize>(context)),
         access_lease(std::make_shared<AccessLease>(context, file)),
         write_lease(std::make_shared<WriteLease>(context, file, access_lease)),
-        log_order_reader(std::make_shared<LogOrderReader>(context, layouts, file)) {}
+        log_order_reader(std::make_shared<LogOrderReader>(context, layouts, file)),
+        base_lease(context, layouts, file),
+        chunk_prefetcher(context, *layouts) {}
 
   ClientContext& context;
   const std::shared_ptr<LayoutCache> layouts;
@@ -36,6 +40,8 @@ struct SharedFile {
   const std::shared_ptr<AccessLease> access_lease;
   const std::shared_ptr<WriteLease> write_lease;
   const std::shared_ptr<LogOrderReader> log_order_reader;
+  BaseLease base_lease;
+  ChunkPrefetcher chunk_prefetcher;
   WriteBehindBuffer write_behind;
   std::vector<std::shared_ptr<HandleState>> lock_holders;  // An unlock through any handle affects these.
   std::deque<Task> append_queue;                           // Starts each waiting append.

@@ -2,6 +2,7 @@
 
 #include "common/backoff.h"
 #include "common/checksum.h"
+#include "protocol/chunk_messages.h"
 #include "scheduler/tuning.h"
 
 namespace fairfs {
@@ -50,16 +51,24 @@ StorageClient::StorageClient(Executor& executor, Transport& transport, ClusterMa
   map_cache_.SetChangeHandler([this] { HandleMapChange(); });
 }
 
-void StorageClient::Submit(StorageRequest request, StorageCallback done) {
+uint64_t StorageClient::Submit(StorageRequest request, StorageCallback done) {
   auto owned = std::make_unique<PendingRequest>();
   PendingRequest& pending = *owned;
-  pending.id = ++last_request_id_;
+  const uint64_t id = pending.id = ++last_request_id_;
   pending.request = std::move(request);
   pending.done = std::move(done);
   requests_.emplace_hint(requests_.end(), pending.id, std::move(owned));
   pending.submit_time = executor_.GetTime();
   if (!pending.request.deadline.HasPassed(pending.submit_time)) RouteRequest(pending);
   ScheduleCheck();
+  return id;
+}
+
+void StorageClient::Cancel(uint64_t request_id) {
+  PendingRequest* pending = FindRequest(request_id);
+  if (pending == nullptr) return;
+  pending->done = [](const StorageRequest&, const Result<StorageReply>&) {};
+  CompleteRequest(*pending, StorageReply());
 }
 
 StorageClient::PendingRequest* StorageClient::FindRequest(uint64_t id) {
@@ -70,6 +79,7 @@ StorageClient::PendingRequest* StorageClient::FindRequest(uint64_t id) {
 void StorageClient::RouteRequest(PendingRequest& pending) {
   WithdrawRequest(pending);
   StorageRequest& request = pending.request;
+  if (request.kind == RequestKind::kChunkRead) return RouteChunkRead(pending);
   const GroupInfo* group = map_cache_.map().FindGroup(request.target.object.group);
   if (group == nullptr) {
     pending.last_failure = "the group is not in the cluster map";
@@ -88,11 +98,22 @@ void StorageClient::RouteRequest(PendingRequest& pending) {
   pending.next_hop = ChooseNextHop(*group, request.target.disk);
   request.target.is_relayed = pending.next_hop != request.target.disk;
   if (request.kind == RequestKind::kDataEnd) return SendAttempt(pending, nullptr);
+  EnqueueRequest(pending);
+}
 
+void StorageClient::RouteChunkRead(PendingRequest& pending) {
+  ObjectTarget& target = pending.request.target;
+  pending.next_hop = ChooseChunkHop(target.disk);
+  target.is_relayed = pending.next_hop != target.disk;
+  EnqueueRequest(pending);
+}
+
+void StorageClient::EnqueueRequest(PendingRequest& pending) {
+  const StorageRequest& request = pending.request;
   const auto [entry, is_new] = channels_.try_emplace({request.tag.job, request.target.disk});
   Channel& channel = entry->second;
   if (is_new) channel.window_bytes = kInitialWindowBytes;
-  channel.use_time = now;
+  channel.use_time = executor_.GetTime();
   channel.queue.insert(pending.id);
   pending.state = State::kQueued;
   pending.channel = &channel;
@@ -132,15 +153,27 @@ void StorageClient::RecordBottleneck(Channel& channel) {
   }
 }
 
+bool StorageClient::IsReachable(DiskId disk) {
+  if (!prober_.IsUnreachable(GetAddress(disk))) return true;
+  prober_.ProbeShard(GetAddress(disk));  // Detects the end of the partition.
+  return false;
+}
+
 DiskId StorageClient::ChooseNextHop(const GroupInfo& group, DiskId target) {
-  const auto is_reachable = [&](DiskId disk) {
-    if (!prober_.IsUnreachable(GetAddress(disk))) return true;
-    prober_.ProbeShard(GetAddress(disk));  // Detects the end of the partition.
-    return false;
-  };
-  if (is_reachable(target)) return target;
+  if (IsReachable(target)) return target;
   for (const GroupMember& member : group.members) {
-    if (is_reachable(member.disk)) return member.disk;
+    if (IsReachable(member.disk)) return member.disk;
+  }
+  return target;
+}
+
+DiskId StorageClient::ChooseChunkHop(DiskId target) {
+  const std::vector<DiskInfo>& disks = map_cache_.map().disks;
+  if (IsReachable(target)) return target;
+  // The unreachable disks of one server spread over the relays.
+  for (size_t distance = 0; distance < disks.size(); ++distance) {
+    const DiskInfo& disk = disks[(MixBits(target.value) % disks.size() + distance) % disks.size()];
+    if (disk.is_up && IsReachable(disk.id)) return disk.id;
   }
   return target;
 }
@@ -200,6 +233,7 @@ void StorageClient::SendAttempt(PendingRequest& pending, Channel* channel) {
   request.tag.client_wait = pending.send_time - request.operation_start_time;
   request.tag.note = request.source->notes.BuildNote(pending.send_time);
   if (request.kind == RequestKind::kRead) return SendRead(address, pending, attempt);
+  if (request.kind == RequestKind::kChunkRead) return SendChunkRead(address, pending, attempt);
   // Read first, so that a pause after the check counts towards the age of the write.
   const TimePoint send_time = executor_.GetTime();
   if (request.source->may_write && !request.source->may_write(request.ignores_lost_locks)) {
@@ -228,9 +262,33 @@ void StorageClient::SendRead(const Address& address, const PendingRequest& pendi
                 }
                 StorageReply data{.valid_length = reply->body.valid_length,
                                   .hole_end = reply->body.hole_end,
-                                  .payload = std::move(reply->payload)};
+                                  .payload = std::move(reply->payload),
+                                  .unwritten_ranges = std::move(reply->body.unwritten_ranges)};
                 HandleAttemptResult(attempt, AttemptReply{reply->body.receipt, std::move(data),
                                                           reply->body.checksum, reply->body.is_redirected});
+              });
+}
+
+void StorageClient::SendChunkRead(const Address& address, const PendingRequest& pending, Attempt attempt) {
+  const StorageRequest& request = pending.request;
+  const ObjectTarget& target = request.target;
+  const ReadChunkRequest message{target.disk, request.chunk,  target.object.file, target.capability,
+                                 request.tag, request.offset, request.length,     target.is_relayed};
+  const Lane lane = request.length < kMinStripeUnit ? Lane::kControl : Lane::kData;
+  SendRequest(transport_, address, lane, message, Buffer(), kAttemptTimeout * (1 << pending.timeout_exponent),
+              [this, attempt, is_small = IsSmallRead(request)](Result<WithPayload<ReadChunkReply>> reply) {
+                if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
+                if (reply->body.receipt.is_admitted) {
+                  if (reply->payload.size() != attempt.length ||
+                      ComputeBlockChecksums(reply->payload.view()) != reply->body.checksums) {
+                    return HandleAttemptResult(
+                        attempt, MakeError(ErrorCode::kUnavailable, "a piece was damaged in transit"));
+                  }
+                  (is_small ? small_chunk_hedging_ : bulk_chunk_hedging_)
+                      .RecordLatency(executor_.GetTime() - attempt.send_time);
+                }
+                HandleAttemptResult(
+                    attempt, AttemptReply{reply->body.receipt, {.payload = std::move(reply->payload)}});
               });
 }
 
@@ -377,7 +435,10 @@ void StorageClient::HandleSuccess(PendingRequest& pending, const Attempt& attemp
   const StorageRequest& request = pending.request;
   if (request.kind == RequestKind::kRead) {
     const Buffer& payload = result.reply.payload;
-    if (payload.size() != request.length || result.reply.valid_length > request.length ||
+    const bool is_omitted =
+        payload.empty() && result.reply.unwritten_ranges ==
+                               std::vector<ByteRange>{{request.offset, request.offset + request.length}};
+    if ((payload.size() != request.length && !is_omitted) || result.reply.valid_length > request.length ||
         ComputeChecksum(payload.view()) != result.checksum) {
       if (pending.state != State::kBackingOff) return;
       return HandleFailure(pending, {ErrorCode::kUnavailable,
@@ -407,6 +468,14 @@ void StorageClient::HandleFailure(PendingRequest& pending, Error error) {
   if (code == ErrorCode::kUsePrimary && is_read && !pending.needs_primary) {
     pending.needs_primary = true;
     return RouteRequest(pending);
+  }
+  if (pending.request.kind == RequestKind::kChunkRead && code != ErrorCode::kOutcomeUnknown) {
+    if (code == ErrorCode::kUnavailable) {
+      selector_.RecordFailure(pending.request.target.disk, executor_.GetTime());
+      prober_.ProbeShard(GetAddress(pending.next_hop));
+      map_cache_.Poll(pending.request.target.object.group, kMapPollInterval);
+    }
+    return CompleteRequest(pending, tl::unexpected(std::move(error)));
   }
   const bool is_retried =
       code == ErrorCode::kCorrupt ? ++pending.corruption_count < kMaxCorruptionCount : IsTransient(code);
@@ -485,6 +554,7 @@ void StorageClient::HandleMapChange() {
   InvalidateClockOrigins();
   const TimePoint now = executor_.GetTime();
   for (const auto& [id, pending] : requests_) {
+    if (pending->request.kind == RequestKind::kChunkRead) continue;
     const ObjectTarget& target = pending->request.target;
     const GroupInfo* group = map_cache_.map().FindGroup(target.object.group);
     if (group == nullptr || group->epoch == target.epoch || HasExpired(*pending, now)) continue;
@@ -516,11 +586,14 @@ void StorageClient::CheckRequests() {
     if (now - pending->submit_time >= kSlowRequestAge) RelayIfUnreachable(*pending, now);
   }
   for (const uint64_t id : expired_ids) {
+    if (!requests_.contains(id)) continue;  // An earlier callback has cancelled it.
     PendingRequest& pending = *requests_.at(id);
     const StorageRequest& request = pending.request;
-    const std::string cause =
-        fmt::format("group {} on disk {}: {}", request.target.object.group, request.target.disk,
-                    pending.last_failure.empty() ? "no reply" : pending.last_failure);
+    const std::string cause = fmt::format(
+        "{} on disk {}: {}",
+        request.kind == RequestKind::kChunkRead ? FormatChunkId(request.chunk)
+                                                : fmt::format("group {}", request.target.object.group),
+        request.target.disk, pending.last_failure.empty() ? "no reply" : pending.last_failure);
     CompleteRequest(pending, request.deadline.MakeExpiryError(pending.MayHaveTakenEffect(), cause));
   }
   if (now - purge_time_ >= kChannelLifetime) {
@@ -555,12 +628,28 @@ void StorageClient::HedgeIfLate(PendingRequest& pending, TimePoint now) {
   RouteRequest(pending);
 }
 
+bool StorageClient::ShouldHedge(uint64_t request_id) {
+  const PendingRequest* pending = FindRequest(request_id);
+  if (pending == nullptr) return false;
+  const TimePoint now = executor_.GetTime();
+  const DiskId disk = pending->request.target.disk;
+  if (selector_.IsSuspect(disk, now)) return true;
+  if (pending->state != State::kInFlight) return false;
+  const Duration silence = now - std::max(pending->send_time, selector_.GetReplyTime(disk));
+  HedgingPolicy& policy = IsSmallRead(pending->request) ? small_chunk_hedging_ : bulk_chunk_hedging_;
+  if (!policy.TryHedge(silence, pending->request.tag.client_wait)) return false;
+  selector_.RecordFailure(disk, now);
+  return true;
+}
+
 void StorageClient::RelayIfUnreachable(PendingRequest& pending, TimePoint now) {
   const DiskId disk = pending.request.target.disk;
   const GroupInfo* group = map_cache_.map().FindGroup(pending.request.target.object.group);
-  if (group == nullptr || now - selector_.GetReplyTime(disk) < kSlowRequestAge) return;
+  const bool is_chunk_read = pending.request.kind == RequestKind::kChunkRead;
+  if ((group == nullptr && !is_chunk_read) || now - selector_.GetReplyTime(disk) < kSlowRequestAge) return;
   prober_.ProbeShard(GetAddress(pending.next_hop));
-  if (pending.state != State::kBackingOff && ChooseNextHop(*group, disk) != pending.next_hop)
+  if (pending.state != State::kBackingOff &&
+      (is_chunk_read ? ChooseChunkHop(disk) : ChooseNextHop(*group, disk)) != pending.next_hop)
     RouteRequest(pending);
 }
 

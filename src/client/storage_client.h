@@ -1,4 +1,4 @@
-// Delivers requests to replica groups, through back-pressure and failures.
+// Delivers requests to replica groups and to the disks of chunks, through back-pressure and failures.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -43,7 +43,7 @@ struct WriteIdentity {
   uint32_t open_attempt_count = 0;  // The attempts in `epoch` that are unanswered or have an unknown outcome.
 };
 
-enum class RequestKind : uint8_t { kRead, kWrite, kDataEnd };
+enum class RequestKind : uint8_t { kRead, kWrite, kDataEnd, kChunkRead };
 
 struct StorageRequest {
   RequestKind kind = RequestKind::kRead;
@@ -64,6 +64,8 @@ struct StorageRequest {
   bool may_be_paced = true;
   // If set, returns WriteRequest::max_age for each attempt, or nothing to withdraw the write.
   std::function<std::optional<Duration>()> get_max_age;
+  // For kChunkRead, which reads from `target.disk` at the chunk's `offset`.
+  ChunkId chunk;
 };
 
 struct StorageReply {
@@ -74,7 +76,8 @@ struct StorageReply {
   // For kDataEnd.
   Version next_version;
   SettledPrefix settled_prefix;
-  bool may_have_moved = false;  // See WriteReply.
+  bool may_have_moved = false;              // See WriteReply.
+  std::vector<ByteRange> unwritten_ranges;  // See ReadReply.
 };
 
 using StorageCallback = absl::AnyInvocable<void(const StorageRequest&, Result<StorageReply>)>;
@@ -93,7 +96,15 @@ class StorageClient {
 
   // Retries until the deadline, except after a permanent error, kStaleGeneration or kCapabilityExpired.
   // The transport has released the payload by the time that `done` runs.
-  void Submit(StorageRequest request, StorageCallback done);
+  // A chunk read is repeated only while its disk defers it or does not answer. Returns an id other than 0.
+  uint64_t Submit(StorageRequest request, StorageCallback done);
+  // Destroys the callback of a read, unless that has completed.
+  void Cancel(uint64_t request_id);
+
+  // True if the chunk read is so late that its data should also be decoded. Its disk is then suspect.
+  bool ShouldHedge(uint64_t request_id);
+  // True if the disk has failed a request recently, and has answered none since.
+  bool IsSuspect(DiskId disk) { return selector_.IsSuspect(disk, executor_.GetTime()); }
 
  private:
   // The flow-control state of one job on one disk.
@@ -161,6 +172,8 @@ class StorageClient {
 
   PendingRequest* FindRequest(uint64_t id);
   void RouteRequest(PendingRequest& pending);
+  void RouteChunkRead(PendingRequest& pending);
+  void EnqueueRequest(PendingRequest& pending);
   // Sends a read to the other replica if only its target is a bottleneck of its job.
   void AvoidBottleneck(PendingRequest& pending, const GroupInfo& group, TimePoint now);
   // Also routes the queued reads again.
@@ -171,6 +184,7 @@ class StorageClient {
   void SendAttempt(PendingRequest& pending, Channel* channel);
   void SendRead(const Address& address, const PendingRequest& pending, Attempt attempt);
   void SendWrite(const Address& address, const PendingRequest& pending, Attempt attempt, TimePoint send_time);
+  void SendChunkRead(const Address& address, const PendingRequest& pending, Attempt attempt);
   void AdaptWriteTimeout(Duration latency);
   void AdaptDeliveryWindow(Channel& channel, const Attempt& attempt, bool is_delivered);
   void HandleAttemptResult(const Attempt& attempt, Result<AttemptReply> result);
@@ -192,6 +206,9 @@ class StorageClient {
   void CheckRequests();
   // Returns the member that relays requests to `target` if this client cannot reach it, and else `target`.
   DiskId ChooseNextHop(const GroupInfo& group, DiskId target);
+  // The same for a chunk read, which any disk can relay.
+  DiskId ChooseChunkHop(DiskId target);
+  bool IsReachable(DiskId disk);
   const Address& GetAddress(DiskId disk) const { return map_cache_.map().disks[disk.value].address; }
   // In both, the first attempt stays in flight, and whichever succeeds first completes the request.
   void HedgeIfLate(PendingRequest& pending, TimePoint now);
@@ -206,6 +223,10 @@ class StorageClient {
   ShardProber prober_{executor_, transport_};
   HedgingPolicy small_read_hedging_{/*min_delay=*/10ms, /*initial_delay=*/100ms};
   HedgingPolicy bulk_read_hedging_{/*min_delay=*/250ms, /*initial_delay=*/HedgingPolicy::kMaxDelay};
+  // A hedge of a chunk read costs several reads, and a healthy disk may be busy with the runs of other
+  // readers.
+  HedgingPolicy small_chunk_hedging_{/*min_delay=*/100ms, /*initial_delay=*/200ms};
+  HedgingPolicy bulk_chunk_hedging_{/*min_delay=*/1200ms, /*initial_delay=*/0s};
   SequenceWindow write_sequences_;
   // The time of each disk's server at which this monotonic clock was zero, as of its last refusal of a write.
   // So no step of this host's wall clock changes the send time of a write.

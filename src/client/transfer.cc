@@ -3,7 +3,10 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstring>
+
+#include "client/unit_read.h"
 #include "common/backoff.h"
+#include "protocol/migration.h"
 
 namespace fairfs {
 namespace {
@@ -230,7 +233,9 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     SendPiece(piece, {.target = {.object = {map->GetGroup(offset), handle.file(), index},
                                  .generation = layouts_.GetTargetGeneration(*map),
                                  .capability = handle.capability(),
-                                 .stripe_unit = unit},
+                                 .stripe_unit = unit,
+                                 .known_base = GetKnownBase(map->layout().bases, offset),
+                                 .layout_version = map->layout().map_version},
                       .tag = tag_,
                       .offset = offset,
                       .length = static_cast<uint32_t>(std::min(piece.length, unit - offset % unit)),
@@ -289,12 +294,13 @@ class ReadTransfer final : public Transfer {
       request.streaming_unit =
           access().file->layouts->FindLayout(request.target.object.segment)->layout().stripe_unit;
     }
-    context().storage.Submit(std::move(request), [this, self = shared_from_this(), piece](
-                                                     const StorageRequest& sent, Result<StorageReply> reply) {
-      if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
-      RecordReply();
-      HandleData(piece, std::move(*reply));
-    });
+    SubmitUnitRead(
+        access(), std::move(request),
+        [this, self = shared_from_this(), piece](const StorageRequest& sent, Result<StorageReply> reply) {
+          if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
+          RecordReply();
+          HandleData(piece, std::move(*reply));
+        });
   }
 
   void HandleHole(Piece piece) override {
@@ -407,16 +413,17 @@ class EmptinessCheck final : public Transfer {
  private:
   void SendPiece(Piece piece, StorageRequest request) override {
     request.may_be_paced = false;  // It precedes a write, under the append lock.
-    context().storage.Submit(std::move(request), [this, self = shared_from_this(), piece](
-                                                     const StorageRequest& sent, Result<StorageReply> reply) {
-      if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
-      if (reply->hole_end >= reply->valid_length &&
-          reply->payload.view().substr(0, reply->valid_length).find_first_not_of('\0') ==
-              std::string_view::npos)
-        return EndPiece(piece);
-      FailPiece(piece,
-                {ErrorCode::kAlreadyExists, fmt::format("the range at offset {} has data", piece.offset)});
-    });
+    SubmitUnitRead(
+        access(), std::move(request),
+        [this, self = shared_from_this(), piece](const StorageRequest& sent, Result<StorageReply> reply) {
+          if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
+          if (reply->hole_end >= reply->valid_length &&
+              reply->payload.view().substr(0, reply->valid_length).find_first_not_of('\0') ==
+                  std::string_view::npos)
+            return EndPiece(piece);
+          FailPiece(piece, {ErrorCode::kAlreadyExists,
+                            fmt::format("the range at offset {} has data", piece.offset)});
+        });
   }
 
   void HandleHole(Piece piece) override { EndPiece(piece); }

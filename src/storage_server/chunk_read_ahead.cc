@@ -45,7 +45,8 @@ void ChunkReadAhead::AddHint(JobState& job, const ChunkHint& hint) {
 
 void ChunkReadAhead::HandleRead(const JobState& job, const ReadPlan& plan) {
   const auto hints = jobs_.find(job.id);
-  if (hints != jobs_.end()) ConsumeRange(hints->second, plan.object, {plan.offset, plan.offset + plan.length});
+  if (hints != jobs_.end())
+    ConsumeRange(hints->second, plan.object, {plan.offset, plan.offset + plan.length});
 }
 
 void ChunkReadAhead::ConsumeRange(JobHints& hints, const ObjectId& object, ByteRange range) {
@@ -66,11 +67,12 @@ void ChunkReadAhead::ConsumeRange(JobHints& hints, const ObjectId& object, ByteR
 
 std::optional<uint64_t> ChunkReadAhead::ChooseAddress(JobState& job, uint64_t max_read_length) {
   const Chunk* oldest = job.reads.GetOldestDemand();
-  const bool is_chunk_oldest =
-      oldest != nullptr && !oldest->waiters.empty() && store::IsChunkObject(oldest->waiters.front()->plan.object);
+  const bool is_chunk_oldest = oldest != nullptr && !oldest->waiters.empty() &&
+                               store::IsChunkObject(oldest->waiters.front()->plan.object);
   if (!is_chunk_oldest && !jobs_.contains(job.id)) return std::nullopt;
   JobHints& hints = GetHints(job);
-  const bool is_overdue = oldest != nullptr && executor_.GetTime() - job.reads.GetOldestDemandTime() >= kMaxDemandWait;
+  const bool is_overdue =
+      oldest != nullptr && executor_.GetTime() - job.reads.GetOldestDemandTime() >= kMaxDemandWait;
   if (!is_overdue) {
     if (const std::optional<uint64_t> address = ContinueRun(hints, max_read_length)) return address;
   }
@@ -88,7 +90,8 @@ void ChunkReadAhead::AdvanceRun(const JobState& job, uint64_t end_address) {
 std::optional<uint64_t> ChunkReadAhead::ContinueRun(JobHints& hints, uint64_t max_read_length) {
   if (!hints.run) return std::nullopt;
   Run& run = *hints.run;
-  for (uint64_t offset = AlignDown(run.offset, kPieceLength); offset <= run.offset + kPieceLength; offset += kPieceLength) {
+  for (uint64_t offset = AlignDown(run.offset, kPieceLength); offset <= run.offset + kPieceLength;
+       offset += kPieceLength) {
     const auto entry = hints.pieces.find({run.object, offset});
     if (entry != hints.pieces.end() && entry->second.fetched_end < entry->second.range.end &&
         HasRoom(hints, kPieceLength, run.is_demanded))
@@ -104,14 +107,17 @@ std::optional<uint64_t> ChunkReadAhead::ContinueRun(JobHints& hints, uint64_t ma
 void ChunkReadAhead::StartDemandedRun(JobHints& hints, const Chunk& chunk, uint64_t max_read_length) {
   const ReadPlan& plan = chunk.waiters.front()->plan;
   const PlannedExtent& first = plan.extents.front();
-  hints.run = {plan.object, first.extent.offset + (chunk.range.address - first.blocks.address), chunk.range.address,
+  hints.run = {plan.object, first.extent.offset + (chunk.range.address - first.blocks.address),
+               chunk.range.address,
                /*is_demanded=*/true};
   // The first of many interleaved readers may be anywhere in the announced range.
   auto entry = hints.pieces.upper_bound({plan.object, plan.offset});
   auto start = hints.pieces.end();
-  for (uint64_t offset = AlignDown(plan.offset, kPieceLength); entry != hints.pieces.begin(); offset -= kPieceLength) {
+  for (uint64_t offset = AlignDown(plan.offset, kPieceLength); entry != hints.pieces.begin();
+       offset -= kPieceLength) {
     --entry;
-    if (entry->first != PieceKey(plan.object, offset) || entry->second.fetched_end >= entry->second.range.end) break;
+    if (entry->first != PieceKey(plan.object, offset) || entry->second.fetched_end >= entry->second.range.end)
+      break;
     start = entry;
   }
   if (start == hints.pieces.end() || start->second.fetched_end >= plan.offset ||
@@ -121,7 +127,8 @@ void ChunkReadAhead::StartDemandedRun(JobHints& hints, const Chunk& chunk, uint6
   const uint64_t offset = start->second.fetched_end;
   const std::optional<uint64_t> address = FetchPiece(hints, start, max_read_length);
   if (const Chunk* next = address ? hints.job->reads.FindQueued({*address, kPieceLength}) : nullptr)
-    hints.run = {plan.object, offset + (next->range.address - *address), next->range.address, /*is_demanded=*/true};
+    hints.run = {plan.object, offset + (next->range.address - *address), next->range.address,
+                 /*is_demanded=*/true};
 }
 
 bool ChunkReadAhead::StartAnnouncedRun(JobHints& hints, uint64_t max_read_length) {
@@ -131,7 +138,8 @@ bool ChunkReadAhead::StartAnnouncedRun(JobHints& hints, uint64_t max_read_length
     const uint64_t max_length = std::min(kMinAnnouncedRunBytes, budget_bytes_ / jobs_.size() / 2);
     uint64_t length = 0;
     for (auto next = entry; length < max_length && next != hints.pieces.end() &&
-                            next->first == PieceKey(key.first, key.second + length); ++next)
+                            next->first == PieceKey(key.first, key.second + length);
+         ++next)
       length += kPieceLength;
     if (!HasRoom(hints, length, /*is_demanded=*/false) || !cache_.MakeRoom(kPieceLength)) return false;
     const uint64_t offset = entry->second.fetched_end;
@@ -163,7 +171,8 @@ std::optional<uint64_t> ChunkReadAhead::FetchPiece(JobHints& hints, PieceMap::it
   if (!cache_.MakeRoom(kPieceLength)) return std::nullopt;
   const uint64_t length = piece.range.end - piece.fetched_end;
   const std::optional<ReadPlan> plan = store_.PlanRead(entry->first.first, piece.fetched_end, length);
-  if (!plan || CountDataBytes(*plan) != length || std::ranges::any_of(plan->extents, &PlannedExtent::is_lost)) {
+  if (!plan || CountDataBytes(*plan) != length ||
+      std::ranges::any_of(plan->extents, &PlannedExtent::is_lost)) {
     ReleasePiece(hints, entry);
     return std::nullopt;
   }
@@ -205,7 +214,8 @@ void ChunkReadAhead::ExpireHints() {
         entry = ReleasePiece(hints, entry);
         continue;
       }
-      if (std::ranges::all_of(piece.chunks, [](const auto& chunk) { return chunk->state == Chunk::State::kReady; }))
+      if (std::ranges::all_of(piece.chunks,
+                              [](const auto& chunk) { return chunk->state == Chunk::State::kReady; }))
         piece.zone_pins.clear();
       successor = {entry->first.first, entry->first.second + kPieceLength};
       ++entry;

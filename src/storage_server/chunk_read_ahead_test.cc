@@ -29,7 +29,9 @@ class ChunkReadAheadTest : public testing::Test {
 
   ChunkStore& GetChunks() { return fixture_.engine().GetStore().GetChunks(); }
   static ChunkId GetId(uint64_t number) { return DescribeTestChunk(number, kCellSize).id; }
-  uint64_t CountSeeks() { return fixture_.engine().GetDiskCounters().seek_count - start_counters_.seek_count; }
+  uint64_t CountSeeks() {
+    return fixture_.engine().GetDiskCounters().seek_count - start_counters_.seek_count;
+  }
   uint64_t CountReadBytes() {
     return fixture_.engine().GetDiskCounters().device_read_bytes - start_counters_.device_read_bytes;
   }

@@ -35,7 +35,8 @@ ChunkReadService::ChunkReadService(Executor& executor, Transport& transport, Dis
 
 Result<void> ChunkReadService::CheckAccess(const Peer& peer, const Capability& capability, FileId file,
                                            JobId job) const {
-  return capability_key_.CheckAccess(peer, capability, {file, FileAccess::kRead, job}, executor_.GetWallTime());
+  return capability_key_.CheckAccess(peer, capability, {file, FileAccess::kRead, job},
+                                     executor_.GetWallTime());
 }
 
 Result<std::pair<ServedDisk*, ChunkSummary>> ChunkReadService::FindChunk(DiskId disk_id, const ChunkId& chunk,
@@ -44,7 +45,8 @@ Result<std::pair<ServedDisk*, ChunkSummary>> ChunkReadService::FindChunk(DiskId 
   FAIRFS_RETURN_IF_ERROR(disk);
   const std::optional<ChunkSummary> summary = GetChunks(**disk).FindChunk(chunk);
   if (summary && summary->file == file) return std::pair(*disk, *summary);
-  return MakeError(ErrorCode::kNotFound, "disk {} does not have {} of file {}", disk_id, FormatChunkId(chunk), file);
+  return MakeError(ErrorCode::kNotFound, "disk {} does not have {} of file {}", disk_id, FormatChunkId(chunk),
+                   file);
 }
 
 void ChunkReadService::RelayRead(ReadChunkRequest request, ReplyCallback<ReadChunkRequest> done) {
@@ -60,8 +62,9 @@ void ChunkReadService::ReadChunk(const ReadChunkRequest& request, ReplyCallback<
   if (!found) return done(ForwardError(found));
   ServedDisk& disk = *found->first;
   if (const Duration stall_time = disk.engine()->GetStallTime(); stall_time > kMaxStallTime) {
-    return done(MakeError(ErrorCode::kUnavailable, "an operation of disk {} has been in progress for {:.1f} s",
-                          request.disk, ConvertToSeconds(stall_time)));
+    return done(MakeError(ErrorCode::kUnavailable,
+                          "an operation of disk {} has been in progress for {:.1f} s", request.disk,
+                          ConvertToSeconds(stall_time)));
   }
   const RequestTag& tag = request.tag;
   const uint64_t size = std::min<uint64_t>(request.length, kMaxPieceLength);
@@ -96,17 +99,21 @@ Result<EmptyReply> ChunkReadService::PrefetchChunk(const Peer& peer, const Prefe
   const auto [disk, summary] = *found;
   const ByteRange range = request.range;
   if (range.begin >= range.end || range.end > summary.length || range.end - range.begin > kMaxCellSize) {
-    return MakeError(ErrorCode::kInvalidArgument, "range [{}, {}) is empty, longer than {} or past the chunk's {} bytes",
-                     range.begin, range.end, kMaxCellSize, summary.length);
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "range [{}, {}) is empty, longer than {} or past the chunk's {} bytes", range.begin,
+                     range.end, kMaxCellSize, summary.length);
   }
-  const TimePoint need_time = executor_.GetTime() + std::clamp<Duration>(request.lead_time, 0s, kMaxHintLeadTime);
+  const TimePoint need_time =
+      executor_.GetTime() + std::clamp<Duration>(request.lead_time, 0s, kMaxHintLeadTime);
   // This loads the index page, and gives the object and the offset of the chunk's data.
   GetChunks(*disk).PlanChunkRead(
       request.chunk, 0, std::min<uint64_t>(summary.length, kChecksumBlockSize),
-      [disk = disk, job = capability.job, range, need_time, is_withdrawn = request.is_withdrawn](const Result<ReadPlan>& plan) {
+      [disk = disk, job = capability.job, range, need_time,
+       is_withdrawn = request.is_withdrawn](const Result<ReadPlan>& plan) {
         if (!plan) return;
         disk->engine()->AddChunkHint(
-            job, {plan->object, {plan->offset + range.begin, plan->offset + range.end}, need_time, is_withdrawn});
+            job,
+            {plan->object, {plan->offset + range.begin, plan->offset + range.end}, need_time, is_withdrawn});
       });
   return EmptyReply();
 }

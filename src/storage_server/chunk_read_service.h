@@ -16,7 +16,8 @@ class ChunkReadService {
  private:
   Result<void> CheckAccess(const Peer& peer, const Capability& capability, FileId file, JobId job) const;
   // Fails with kNotFound unless the disk has `chunk` of `file`.
-  Result<std::pair<ServedDisk*, ChunkSummary>> FindChunk(DiskId disk_id, const ChunkId& chunk, FileId file) const;
+  Result<std::pair<ServedDisk*, ChunkSummary>> FindChunk(DiskId disk_id, const ChunkId& chunk,
+                                                         FileId file) const;
   void RelayRead(ReadChunkRequest request, ReplyCallback<ReadChunkRequest> done);
   void ReadChunk(const ReadChunkRequest& request, ReplyCallback<ReadChunkRequest> done);
   Result<EmptyReply> PrefetchChunk(const Peer& peer, const PrefetchChunkRequest& request);

@@ -23,11 +23,9 @@ Result<void> CheckSpace(ServedDisk& disk, JobId job, uint64_t length) {
 
 }  // namespace
 
-ChunkService::ChunkService(Executor& executor, Dispatcher& dispatcher, 
-                           RequestAdmitter& admitter, DiskFinder find_disk)
-    : executor_(executor),
-      admitter_(admitter),
-      find_disk_(std::move(find_disk)) {
+ChunkService::ChunkService(Executor& executor, Dispatcher& dispatcher, RequestAdmitter& admitter,
+                           DiskFinder find_disk)
+    : executor_(executor), admitter_(admitter), find_disk_(std::move(find_disk)) {
   dispatcher.Register<CreateChunkRequest>(
       [this](const Peer&, const CreateChunkRequest& request, auto done) { done(CreateChunk(request)); });
   dispatcher.RegisterWithPayload<WriteChunkRequest>(

@@ -16,8 +16,7 @@ class ChunkService {
   using DiskFinder = std::function<Result<ServedDisk*>(DiskId)>;
 
   // The arguments and the disks must outlive this object.
-  ChunkService(Executor& executor, Dispatcher& dispatcher, 
-               RequestAdmitter& admitter, DiskFinder find_disk);
+  ChunkService(Executor& executor, Dispatcher& dispatcher, RequestAdmitter& admitter, DiskFinder find_disk);
 
  private:
   struct Upload {

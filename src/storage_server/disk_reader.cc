@@ -42,7 +42,7 @@ DiskReader::DiskReader(Executor& executor, BlockDevice& device, Store& store, De
       cache_(options.cache_bytes),
       read_ahead_(executor, store, cache_, options.cache_bytes / 8 * 7,
                   [this](DiskRange range, ChunkList& chunks) { Prefetch(range, chunks); }),
- chunk_read_ahead_(executor, store, cache_, options.cache_bytes / 16 * 15) {}
+      chunk_read_ahead_(executor, store, cache_, options.cache_bytes / 16 * 15) {}
 
 void DiskReader::SubmitRead(JobState& job, const RequestTag& tag, ReadPlan plan, uint32_t streaming_unit,
                             bool is_throttled, Callback<ServedRead> done) {
@@ -143,9 +143,9 @@ Service DiskReader::ServeJob(JobState& job) {
   const uint64_t max_length = options_.is_merging_enabled ? GetMaxChunkLength() : 0;
   const std::optional<uint64_t> run_address =
       options_.is_sorting_enabled ? chunk_read_ahead_.ChooseAddress(job, GetMaxChunkLength()) : std::nullopt;
-  ChunkList batch = run_address ? job.reads.PopBatchAt(*run_address, max_length, kMaxMergedGap) :
-  job.reads.PopBatch(now, max_length, kMaxMergedGap, job.IsSorted(options_),
-                                       /*has_deadline=*/!IsBackgroundJob(job.id));
+  ChunkList batch = run_address ? job.reads.PopBatchAt(*run_address, max_length, kMaxMergedGap)
+                                : job.reads.PopBatch(now, max_length, kMaxMergedGap, job.IsSorted(options_),
+                                                     /*has_deadline=*/!IsBackgroundJob(job.id));
   if (run_address) chunk_read_ahead_.AdvanceRun(job, batch.back()->end());
   Service service;
   for (const auto& chunk : batch) {

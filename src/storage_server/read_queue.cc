@@ -72,7 +72,8 @@ ChunkList ReadQueue::PopBatch(TimePoint now, uint64_t max_length, uint64_t max_g
 
 const Chunk* ReadQueue::FindQueued(DiskRange range) {
   const auto entry = SkipFinished(chunks_.lower_bound(range.address));
-  return entry == chunks_.end() || entry->first - range.address >= range.length ? nullptr : entry->second.get();
+  return entry == chunks_.end() || entry->first - range.address >= range.length ? nullptr
+                                                                                : entry->second.get();
 }
 
 ChunkList ReadQueue::PopBatchAt(uint64_t address, uint64_t max_length, uint64_t max_gap) {

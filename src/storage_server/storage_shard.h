@@ -77,10 +77,11 @@ class StorageShard final : private HeartbeatSender::Listener {
   RequestAdmitter admitter_{executor_, transport_, recorder_};
   std::vector<std::unique_ptr<ServedDisk>> disks_;
   std::map<uint32_t, std::string> open_failures_;
-  ChunkService chunks_{executor_, dispatcher_, admitter_,
-                       [this](DiskId id) { return FindDisk(id); }};
-  ChunkReadService chunk_reads_{executor_, transport_, dispatcher_, map(), options_.capability_key, admitter_,
-                       [this](DiskId id) { return FindDisk(id); }};
+  ChunkService chunks_{executor_, dispatcher_, admitter_, [this](DiskId id) { return FindDisk(id); }};
+  ChunkReadService chunk_reads_{
+      executor_, transport_, dispatcher_, map(), options_.capability_key, admitter_, [this](DiskId id) {
+        return FindDisk(id);
+      }};
 };
 
 }  // namespace fairfs

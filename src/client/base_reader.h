@@ -1,0 +1,35 @@
+// Reads ranges of a file from one of its bases.
+#pragma once
+
+#include "client/chunk_reader.h"
+
+namespace fairfs {
+
+struct BaseData {
+  uint64_t file_offset = 0;
+  Buffer data;
+};
+
+class BaseReader {
+ public:
+  // Identifies a read for Cancel.
+  using Ticket = absl::InlinedVector<uint64_t, 2>;
+
+  BaseReader(Executor& executor, Transport& transport, ClusterMapCache& map_cache, StorageClient& storage)
+      : executor_(executor), chunks_(executor, transport, map_cache, storage) {}
+
+  // Returns the bytes that `base` stores in `range`, in order. The gaps are holes. See ChunkReader::Read for
+  // `request` and the errors. `done` runs in a later task.
+  Ticket Read(const std::shared_ptr<const BaseMap>& base, ByteRange range, const StorageRequest& request,
+              Callback<std::vector<BaseData>> done);
+  // Withdraws the requests of a read. Its callback may still run.
+  void Cancel(const Ticket& ticket);
+
+  ChunkReader& chunks() { return chunks_; }
+
+ private:
+  Executor& executor_;
+  ChunkReader chunks_;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,75 @@
+// Reads pieces of chunks, and decodes those whose disk is down, slow or lacks them.
+#pragma once
+
+#include <map>
+
+#include "client/storage_client.h"
+#include "protocol/chunk_messages.h"
+
+namespace fairfs {
+
+struct ChunkPiece {
+  std::shared_ptr<const BaseMap> base;
+  ChunkId chunk;    // A data chunk of `base`.
+  ByteRange range;  // Of the chunk. Aligned to kChecksumBlockSize, and at most kMaxPieceLength long.
+};
+
+class ChunkReader {
+ public:
+  // After a disk has been down for this long, a read that cannot do without it fails.
+  static constexpr Duration kMaxDownTime = 30s;
+
+  ChunkReader(Executor& executor, Transport& transport, ClusterMapCache& map_cache, StorageClient& storage);
+  ~ChunkReader();
+
+  // Returns the bytes of `piece` up to the end of its chunk. `request` supplies the file, the capability, the
+  // tag, the deadline and the source. Tries each member once. Fails with kCorrupt if too many have lost the
+  // piece, which also happens once the base is deleted, and with kUnavailable if another call may succeed.
+  // `done` runs in a later task.
+  uint64_t Read(ChunkPiece piece, StorageRequest request, Callback<Buffer> done);
+  // The callback of the read is destroyed. Has no effect after the read has completed.
+  void Cancel(uint64_t read_id);
+  // Sends `hint`, which names a data chunk of `base`, to the disks that a read of its range would use now.
+  void SendHint(const std::shared_ptr<const BaseMap>& base, PrefetchChunkRequest hint);
+
+ private:
+  struct PendingRead;
+  struct Source;
+
+  // Returns null if the cluster map does not have the set of `chunk` yet.
+  const CodeSet* FindSet(const BaseRecord& base, const ChunkId& chunk) const;
+  // Returns the disks of a member that are up, the most promising first.
+  absl::InlinedVector<DiskId, 2> ListDisks(const CodeSetMember& member, const ChunkId& chunk);
+  // True if the disk is expected to answer a read of `chunk` with data, and soon.
+  bool IsPromising(DiskId disk, const ChunkId& chunk);
+  void RecordAbsence(DiskId disk, const ChunkId& chunk);
+  bool HasBeenDownForLong(DiskId disk);
+
+  void StartRead(PendingRead& read);
+  Source DescribeSource(const PendingRead& read, uint8_t member_index);
+  // Completes `read`, or sends the requests that it needs now.
+  void AdvanceRead(PendingRead& read);
+
+  void ReadSource(PendingRead& read, Source& source);
+  void HandleReply(PendingRead& read, Source& source, Result<StorageReply> reply);
+  void DecodePiece(PendingRead& read);
+  void FailRead(PendingRead& read);
+  void CancelRequest(Source& source);
+  void CancelRequests(PendingRead& read);
+  void CompleteRead(PendingRead& read, Result<Buffer> result);
+  void ScheduleCheck();
+  void CheckReads();
+
+  Executor& executor_;
+  Transport& transport_;
+  ClusterMapCache& map_cache_;
+  StorageClient& storage_;
+  absl::btree_map<uint64_t, std::unique_ptr<PendingRead>> reads_;
+  uint64_t last_read_id_ = 0;
+  std::map<std::pair<DiskId, ChunkId>, TimePoint> absence_times_;  // Of recent kNotFound replies.
+  // When a failing read first saw that an incarnation of a disk is down.
+  std::map<DiskId, std::pair<uint64_t, TimePoint>> down_times_;
+  bool is_check_scheduled_ = false;
+};
+
+}  // namespace fairfs

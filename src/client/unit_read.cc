@@ -1,0 +1,232 @@
+#include "client/unit_read.h"
+
+#include <cstring>
+
+#include "common/backoff.h"
+#include "protocol/migration.h"
+
+namespace fairfs {
+namespace {
+
+// If the group has not answered by then, the leader may know that it has no data.
+constexpr Duration kGroupWait = 300ms;
+constexpr Duration kLayoutTimeout = 1s;
+constexpr Duration kMaxRetryDelay = 1s;
+
+// Returns the end of the last zero in [begin, end) of `payload`, or 0.
+uint64_t FindLastZeroEnd(const Buffer& payload, uint64_t begin, uint64_t end) {
+  if (begin >= end) return 0;
+  const size_t position = payload.view().substr(begin, end - begin).rfind('\0');
+  return position == std::string_view::npos ? 0 : begin + position + 1;
+}
+
+// Returns the parts of `base_data` inside the sorted `ranges`.
+std::vector<BaseData> ClipBaseData(const std::vector<BaseData>& base_data,
+                                   const std::vector<ByteRange>& ranges) {
+  std::vector<BaseData> clipped;
+  auto range = ranges.begin();
+  for (auto part = base_data.begin(); part != base_data.end() && range != ranges.end();) {
+    const uint64_t part_end = part->file_offset + part->data.size();
+    const uint64_t begin = std::max(part->file_offset, range->begin);
+    const uint64_t end = std::min(part_end, range->end);
+    if (begin < end) clipped.push_back({begin, part->data.Slice(begin - part->file_offset, end - begin)});
+    if (part_end <= range->end) {
+      ++part;
+    } else {
+      ++range;
+    }
+  }
+  return clipped;
+}
+
+class UnitRead : public std::enable_shared_from_this<UnitRead> {
+ public:
+  // `base` is null if the range is in none.
+  UnitRead(HandleAccess access, StorageRequest request, std::shared_ptr<const BaseMap> base,
+           StorageCallback done)
+      : context_(access.file->context),
+        layouts_(*access.file->layouts),
+        access_(std::move(access)),
+        request_(std::move(request)),
+        range_{request_.offset, request_.offset + request_.length},
+        base_(std::move(base)),
+        generation_(layouts_.generation()),
+        layout_request_count_(layouts_.request_count()),
+        done_(std::move(done)) {}
+
+  void Start() {
+    if (access_.file->base_lease.MaySkipGroup(access_.handle, range_.begin)) {
+      group_reply_ = StorageReply{.unwritten_ranges = {range_}};
+    } else {
+      ReadGroup();
+    }
+    ReadBase();
+  }
+
+ private:
+  void ReadGroup() {
+    group_request_id_ = context_.storage.Submit(
+        request_, [this, self = shared_from_this()](const StorageRequest&, Result<StorageReply> reply) {
+          if (!reply) return Finish(std::move(reply));
+          group_reply_ = std::move(*reply);
+          Advance();
+        });
+  }
+
+  void ReadBase() {
+    auto handle_data = [this, self = shared_from_this()](Result<std::vector<BaseData>> data) {
+      if (!done_) return;
+      if (!data && (data.error().code == ErrorCode::kCorrupt || data.error().code == ErrorCode::kUnavailable))
+        return HandleMissingData(std::move(data.error()));
+      base_data_ = std::move(data);
+      Advance();
+    };
+    if (!base_) return context_.PostResult<std::vector<BaseData>>(std::move(handle_data), {});
+    base_ticket_ = context_.bases.Read(base_, range_, request_, std::move(handle_data));
+  }
+
+  // Only a base that is still in the layout afterwards has lost data.
+  void HandleMissingData(Error error) {
+    FetchLayout([this, error = std::move(error)](bool is_confirmed) {
+      if (is_confirmed && error.code == ErrorCode::kCorrupt) {
+        base_data_ = tl::unexpected(error);
+      } else if (request_.deadline.HasPassed(context_.executor.GetTime())) {
+        base_data_ = request_.deadline.MakeExpiryError(/*may_have_taken_effect=*/false, error.message);
+      } else {
+        return RunAfter(ComputeBackoff(context_.executor, failure_count_++, 10ms, kMaxRetryDelay),
+                        &UnitRead::ReadBase);
+      }
+      Advance();
+    });
+  }
+
+  // Ends this read if its layout has changed, and otherwise reports whether the leader has answered.
+  void FetchLayout(absl::AnyInvocable<void(bool is_confirmed)> done) {
+    const Deadline deadline{std::min(request_.deadline.time, context_.executor.GetTime() + kLayoutTimeout),
+                            request_.deadline.cancellation};
+    layouts_.Resolve(
+        {.handle = access_.handle, .index = request_.target.object.segment, .must_be_fresh = true}, deadline,
+        [this, self = shared_from_this(), done = std::move(done)](const Result<bool>& resolved) mutable {
+          if (!done_) return;
+          if (!resolved && ClassifyError(resolved.error().code) == ErrorClass::kPermanent)
+            return Finish(ForwardError(resolved));
+          const StripeMap* map = layouts_.FindLayout(request_.target.object.segment);
+          if (resolved && (!*resolved || map == nullptr || layouts_.generation() != generation_ ||
+                           GetKnownBase(map->layout().bases, range_.begin) != request_.target.known_base))
+            return Finish(MakeError(ErrorCode::kStaleGeneration, "the base has been replaced"));
+          done(resolved.has_value());
+        });
+  }
+
+  // Migrated data must stay readable when both disks of its former group are lost.
+  void CheckWhetherGroupIsEmpty() {
+    FetchLayout([this](bool is_confirmed) {
+      if (is_confirmed && layouts_.IsUnitRetired(range_.begin, layout_request_count_)) {
+        group_reply_ = StorageReply{.unwritten_ranges = {range_}};
+        return Advance();
+      }
+      RunAfter(kMaxRetryDelay, &UnitRead::CheckWhetherGroupIsEmpty);
+    });
+  }
+
+  void RunAfter(Duration delay, void (UnitRead::*step)()) {
+    timer_ = context_.executor.ScheduleAfter(delay, [this, self = shared_from_this(), step] {
+      timer_ = 0;
+      (this->*step)();
+    });
+  }
+
+  void Advance() {
+    if (!group_reply_) {
+      const Duration wait = context_.executor.GetTime() - start_time_;
+      return RunAfter(kGroupWait - std::min(wait, kGroupWait), &UnitRead::CheckWhetherGroupIsEmpty);
+    }
+    const auto is_in_base = [this](ByteRange range) { return base_ && !base_->MapFileRange(range).empty(); };
+    if (base_data_ && base_data_->has_value()) {
+      Finish(MergeBaseData(range_, std::move(*group_reply_), **base_data_,
+                           !base_ || base_->base().has_exact_holes));
+    } else if (std::ranges::none_of(group_reply_->unwritten_ranges, is_in_base)) {
+      Finish(std::move(*group_reply_));
+    } else if (base_data_) {
+      Finish(ForwardError(*base_data_));
+    }
+  }
+
+  void Finish(Result<StorageReply> reply) {
+    if (!done_) return;
+    context_.storage.Cancel(group_request_id_);
+    context_.bases.Cancel(base_ticket_);
+    if (timer_ != 0) context_.executor.CancelTimer(timer_);
+    std::exchange(done_, nullptr)(request_, std::move(reply));
+  }
+
+  ClientContext& context_;
+  LayoutCache& layouts_;
+  const HandleAccess access_;
+  const StorageRequest request_;
+  const ByteRange range_;
+  const TimePoint start_time_ = context_.executor.GetTime();
+  const std::shared_ptr<const BaseMap> base_;
+  const uint64_t generation_;            // Of the file, at the start.
+  const uint64_t layout_request_count_;  // At the start.
+  StorageCallback done_;                 // Null once the read has ended.
+  uint64_t group_request_id_ = 0;
+  BaseReader::Ticket base_ticket_;
+  std::optional<StorageReply> group_reply_;
+  std::optional<Result<std::vector<BaseData>>> base_data_;
+  TimerId timer_ = 0;
+  uint32_t failure_count_ = 0;
+};
+
+}  // namespace
+
+void SubmitUnitRead(const HandleAccess& access, StorageRequest request, StorageCallback done) {
+  LayoutCache& layouts = *access.file->layouts;
+  const SegmentBases& bases = layouts.FindLayout(request.target.object.segment)->layout().bases;
+  if (bases.bases.empty()) {
+    access.file->context.storage.Submit(std::move(request), std::move(done));
+    return;
+  }
+  std::shared_ptr<const BaseMap> base = layouts.FindBaseMap(request.offset);
+  std::make_shared<UnitRead>(access, std::move(request), std::move(base), std::move(done))->Start();
+}
+
+StorageReply MergeBaseData(ByteRange range, StorageReply reply, const std::vector<BaseData>& base_data,
+                           bool has_exact_holes) {
+  const std::vector<BaseData> parts = ClipBaseData(base_data, reply.unwritten_ranges);
+  if (parts.empty()) return reply;
+  const uint64_t length = range.end - range.begin;
+  StorageReply merged{
+      .valid_length = static_cast<uint32_t>(std::max<uint64_t>(
+          reply.valid_length, parts.back().file_offset + parts.back().data.size() - range.begin)),
+      .payload = parts.front().data};
+  if (merged.payload.size() != length) {
+    merged.payload =
+        reply.payload.empty() ? Buffer::Allocate(length) : Buffer::CopyFrom(reply.payload.view());
+    if (reply.payload.empty()) std::memset(merged.payload.data(), 0, length);
+    for (const auto& [offset, data] : parts)
+      data.view().copy(merged.payload.data() + (offset - range.begin), data.size());
+  }
+
+  // The reply does not list the holes of truncations, so a zero that may be in one counts as a hole.
+  uint64_t hole_end = 0;
+  uint64_t position = 0;
+  const auto scan_until = [&](uint64_t end) {
+    end = std::min<uint64_t>(end, merged.valid_length);
+    const uint64_t invalid_begin = std::max<uint64_t>(position, reply.valid_length);
+    hole_end = std::max({hole_end,
+                         FindLastZeroEnd(merged.payload, position, std::min<uint64_t>(end, reply.hole_end)),
+                         invalid_begin < end ? end : 0});
+  };
+  for (const auto& [offset, data] : parts) {
+    const uint64_t begin = offset - range.begin;
+    scan_until(begin);
+    position = begin + data.size();
+    if (!has_exact_holes) hole_end = std::max(hole_end, FindLastZeroEnd(merged.payload, begin, position));
+  }
+  scan_until(length);
+  merged.hole_end = static_cast<uint32_t>(hole_end);
+  return merged;
+}
+
+}  // namespace fairfs
