@@ -1,6 +1,25 @@
 #include "disk/block_device.h"
 
+#include <utility>
+
 namespace fairfs {
+
+void BlockDevice::WriteGathered(uint64_t offset, std::vector<Buffer> parts, Callback<void> done) {
+  Write(offset, ConcatenateBuffers(std::exchange(parts, {})), std::move(done));
+}
+
+uint64_t GetTotalSize(std::span<const Buffer> parts) {
+  uint64_t size = 0;
+  for (const Buffer& part : parts) size += part.size();
+  return size;
+}
+
+Buffer ConcatenateBuffers(std::span<const Buffer> parts) {
+  Buffer data = Buffer::Allocate(GetTotalSize(parts));
+  char* position = data.data();
+  for (const Buffer& part : parts) position += part.view().copy(position, part.size());
+  return data;
+}
 
 Result<void> CheckBlockRange(uint64_t offset, uint64_t length, uint64_t device_size) {
   if (IsValidBlockRange(offset, length, device_size)) return {};

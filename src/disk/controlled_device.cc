@@ -66,16 +66,13 @@ class ControlledDevice final : public BlockDevice {
   }
 
   void Write(uint64_t offset, Buffer data, Callback<void> done) override {
-    SynchronizeModel();
-    control_->write_bytes += data.size();
-    if (IsValidBlockRange(offset, data.size(), GetSize())) {
-      // The order of these stores keeps the list valid if the process is killed between any two.
-      const uint64_t number = control_->write_count;
-      if (number - control_->first_unflushed >= ControlBlock::kMaxUnflushedCount) ++control_->first_unflushed;
-      control_->ranges[number % ControlBlock::kMaxUnflushedCount] = {offset, data.size()};
-      control_->write_count = number + 1;
-    }
+    RecordWrite(offset, data.size());
     device_.Write(offset, std::move(data), std::move(done));
+  }
+
+  void WriteGathered(uint64_t offset, std::vector<Buffer> parts, Callback<void> done) override {
+    RecordWrite(offset, GetTotalSize(parts));
+    device_.WriteGathered(offset, std::move(parts), std::move(done));
   }
 
   void Flush(Callback<void> done) override {
@@ -89,6 +86,17 @@ class ControlledDevice final : public BlockDevice {
   }
 
  private:
+  void RecordWrite(uint64_t offset, uint64_t length) {
+    SynchronizeModel();
+    control_->write_bytes += length;
+    if (!IsValidBlockRange(offset, length, GetSize())) return;
+    // The order of these stores keeps the list valid if the process is killed between any two.
+    const uint64_t number = control_->write_count;
+    if (number - control_->first_unflushed >= ControlBlock::kMaxUnflushedCount) ++control_->first_unflushed;
+    control_->ranges[number % ControlBlock::kMaxUnflushedCount] = {offset, length};
+    control_->write_count = number + 1;
+  }
+
   void SynchronizeModel() {
     const double factor = control_->slow_factor;
     device_.SetSlowFactor(factor > 0 && factor <= kMaxSlowFactor ? factor : 1);

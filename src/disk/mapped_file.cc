@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <array>
 #include <cstring>
 
 #ifdef __SSE2__
@@ -10,6 +11,27 @@
 #endif
 
 namespace fairfs {
+namespace {
+
+constexpr size_t kCacheLineSize = 64;
+
+// Copies whole cache lines to the aligned `destination`, and returns their end.
+char* StreamLines(char* destination, std::string_view source) {
+#ifdef __SSE2__
+  // Like a disk's DMA, non-temporal stores neither read the destination nor evict anything from the cache.
+  const auto* input = reinterpret_cast<const __m128i*>(source.data());
+  auto* output = reinterpret_cast<__m128i*>(destination);
+#pragma GCC unroll 4
+  for (size_t index = 0, count = source.size() / sizeof(__m128i); index < count; ++index) {
+    _mm_stream_si128(output + index, _mm_loadu_si128(input + index));
+  }
+#else
+  source.copy(destination, source.size());
+#endif
+  return destination + source.size();
+}
+
+}  // namespace
 
 std::unique_ptr<MappedFile> MappedFile::Open(int descriptor, uint64_t size) {
   struct stat status {};
@@ -27,17 +49,24 @@ void MappedFile::Read(uint64_t offset, const Buffer& data) const {
   if (!data.empty()) std::memcpy(data.data(), bytes_.data() + offset, data.size());
 }
 
-void MappedFile::Write(uint64_t offset, const Buffer& data) const {
-#ifdef __SSE2__
-  // Like a disk's DMA, non-temporal stores neither read the destination nor evict anything from the cache.
-  const auto* source = reinterpret_cast<const __m128i*>(data.data());
-  auto* destination = reinterpret_cast<__m128i*>(bytes_.data() + offset);
-  for (size_t index = 0, count = data.size() / sizeof(__m128i); index < count; ++index) {
-    _mm_stream_si128(destination + index, _mm_load_si128(source + index));
+void MappedFile::Write(uint64_t offset, std::span<const Buffer> parts) const {
+  char* destination = bytes_.data() + offset;
+  std::array<char, kCacheLineSize> line{};  // Collects a cache line that spans parts.
+  size_t line_size = 0;
+  for (const Buffer& part : parts) {
+    std::string_view source = part.view();
+    if (line_size != 0) {
+      const size_t count = source.copy(line.data() + line_size, line.size() - line_size);
+      source.remove_prefix(count);
+      if ((line_size += count) < line.size()) continue;
+      destination = StreamLines(destination, {line.data(), line.size()});
+    }
+    line_size = source.size() % line.size();
+    destination = StreamLines(destination, source.substr(0, source.size() - line_size));
+    source.copy(line.data(), line_size, source.size() - line_size);
   }
+#ifdef __SSE2__
   _mm_sfence();
-#else
-  data.view().copy(bytes_.data() + offset, data.size());
 #endif
 }
 

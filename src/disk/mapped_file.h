@@ -19,9 +19,9 @@ class MappedFile {
   MappedFile& operator=(const MappedFile&) = delete;
   ~MappedFile();
 
-  // `offset`, and the address and size of `data`, are multiples of the block size.
+  // `offset` and the total size are multiples of the block size.
   void Read(uint64_t offset, const Buffer& data) const;
-  void Write(uint64_t offset, const Buffer& data) const;
+  void Write(uint64_t offset, std::span<const Buffer> parts) const;
 
  private:
   std::span<char> bytes_;

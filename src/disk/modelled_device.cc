@@ -81,6 +81,11 @@ void ModelledDevice::Write(uint64_t offset, Buffer data, Callback<void> done) {
   device_->Write(offset, std::move(data), std::move(on_written));
 }
 
+void ModelledDevice::WriteGathered(uint64_t offset, std::vector<Buffer> parts, Callback<void> done) {
+  Callback<void> on_written = QueueOperation(MoveHead(offset, GetTotalSize(parts)), std::move(done));
+  device_->WriteGathered(offset, std::move(parts), std::move(on_written));
+}
+
 void ModelledDevice::Flush(Callback<void> done) {
   // The real flush waits for its modelled start, so that a power loss can drop the writes before it.
   const TimePoint start_time = idle_time_;

@@ -45,6 +45,7 @@ class ModelledDevice final : public BlockDevice {
   bool IsTailBlank() const override { return device_->IsTailBlank(); }
   void Read(uint64_t offset, uint64_t length, Callback<Buffer> done) override;
   void Write(uint64_t offset, Buffer data, Callback<void> done) override;
+  void WriteGathered(uint64_t offset, std::vector<Buffer> parts, Callback<void> done) override;
   void Flush(Callback<void> done) override;
 
  private:

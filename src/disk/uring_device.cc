@@ -108,11 +108,14 @@ class UringDevice final : public BlockDevice {
   }
 
   void Write(uint64_t offset, Buffer data, Callback<void> done) override {
-    Result<void> checked = CheckBlockRange(offset, data.size(), size_);
-    if (checked) checked = CheckBufferAlignment(data);
-    if (!checked) return PostResult(std::move(done), std::move(checked));
-    incomplete_writes_.insert(++last_sequence_);
-    QueueOperation({Kind::kWrite, last_sequence_, offset, std::move(data), std::move(done)});
+    if (Result<void> checked = CheckBufferAlignment(data); !checked)
+      return PostResult(std::move(done), std::move(checked));
+    QueueWrite(offset, std::move(data), {}, std::move(done));
+  }
+
+  void WriteGathered(uint64_t offset, std::vector<Buffer> parts, Callback<void> done) override {
+    if (!mapping_) return BlockDevice::WriteGathered(offset, std::move(parts), std::move(done));
+    QueueWrite(offset, {}, std::move(parts), std::move(done));
   }
 
   void Flush(Callback<void> done) override {
@@ -130,7 +133,15 @@ class UringDevice final : public BlockDevice {
     Buffer data;  // The part that has not been transferred yet.
     Callback<void> done;
     std::optional<Error> error;  // For a flush: the failure of a write that it waited for.
+    std::vector<Buffer> parts;
   };
+
+  void QueueWrite(uint64_t offset, Buffer data, std::vector<Buffer> parts, Callback<void> done) {
+    if (Result<void> checked = CheckBlockRange(offset, data.size() + GetTotalSize(parts), size_); !checked)
+      return PostResult(std::move(done), std::move(checked));
+    incomplete_writes_.insert(++last_sequence_);
+    QueueOperation({Kind::kWrite, last_sequence_, offset, std::move(data), std::move(done), {}, std::move(parts)});
+  }
 
   void PostResult(Callback<void> done, Result<void> result) {
     loop_.Post([done = std::move(done), result = std::move(result)]() mutable { done(std::move(result)); });
@@ -182,6 +193,7 @@ class UringDevice final : public BlockDevice {
     for (size_t count = queued_.size(); count > 0; --count) {
       Operation operation = std::move(queued_.front());
       queued_.pop_front();
+      if (!mapping_ && !operation.parts.empty()) operation.data = ConcatenateBuffers(std::exchange(operation.parts, {}));
       const ssize_t result = operation.kind == Kind::kFlush ? 0 : ExecuteOperation(operation);
       HandleCompletion(std::move(operation), result);
     }
@@ -192,7 +204,7 @@ class UringDevice final : public BlockDevice {
     const Buffer& data = operation.data;
     if (mapping_) {
       if (operation.kind == Kind::kRead) mapping_->Read(operation.offset, data);
-      if (operation.kind == Kind::kWrite) mapping_->Write(operation.offset, data);
+      if (operation.kind == Kind::kWrite) mapping_->Write(operation.offset, data.empty() ? std::span(operation.parts) : std::span(&data, 1));
       return static_cast<ssize_t>(data.size());
     }
     const auto offset = static_cast<off_t>(operation.offset);

@@ -49,6 +49,11 @@ void MonitoredDevice::Write(uint64_t offset, Buffer data, Callback<void> done) {
   device_.Write(offset, std::move(data), TrackOperation(std::move(done)));
 }
 
+void MonitoredDevice::WriteGathered(uint64_t offset, std::vector<Buffer> parts, Callback<void> done) {
+  if (failure_) return FailOperation(std::move(done));
+  device_.WriteGathered(offset, std::move(parts), TrackOperation(std::move(done)));
+}
+
 void MonitoredDevice::Flush(Callback<void> done) {
   if (failure_) return FailOperation(std::move(done));
   device_.Flush(TrackOperation(std::move(done)));

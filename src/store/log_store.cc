@@ -55,7 +55,7 @@ void LogStore::Append(Record record, const Buffer& payload, Callback<void> done)
   const ObjectId* object = FindWrittenObject(record);
   const Result<void> intact = object != nullptr ? index_.objects().CheckIntact(*object) : Result<void>();
   Result<Frame> frame =
-      intact ? log_.AppendFrame(std::move(record), payload.view(), space_manager_.GetCleanerReserve())
+      intact ? log_.AppendFrame(std::move(record), payload, space_manager_.GetCleanerReserve())
              : ForwardError(intact);
   if (!frame) {
     context_.executor.Post(context_.lifetime.Guard(

@@ -1,15 +1,14 @@
 #include "store/log_writer.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "common/codec.h"
 
 namespace fairfs::store {
 namespace {
 
-constexpr uint64_t kMaxBufferSize = 2 * kMiB;
-constexpr size_t kMaxSpareBufferCount = 4;
+// No slice crosses a log position that is a multiple of this, or of the zone size.
+constexpr uint64_t kMaxSliceLength = 2 * kMiB;
 
 }  // namespace
 
@@ -17,7 +16,7 @@ LogWriter::LogWriter(Context& context, ZoneTable& zones, Task on_commit)
     : context_(context),
       zones_(zones),
       on_commit_(std::move(on_commit)),
-      buffer_size_(std::min(kMaxBufferSize, context.geometry.zone_size)) {}
+      zeros_(Buffer::CopyFrom(std::string(kBlockSize, '\0'))) {}
 
 void LogWriter::Start(LogCursor start, uint64_t frame_marker) {
   head_ = start;
@@ -26,7 +25,7 @@ void LogWriter::Start(LogCursor start, uint64_t frame_marker) {
   frame_marker_ = frame_marker;
 }
 
-Result<Frame> LogWriter::AppendFrame(LogEntry entry, std::string_view payload, uint64_t reserve_bytes) {
+Result<Frame> LogWriter::AppendFrame(LogEntry entry, const Buffer& payload, uint64_t reserve_bytes) {
   if (failure_) return tl::unexpected(*failure_);
   const Result<uint64_t> payload_size = ValidateEntry(entry);
   FAIRFS_RETURN_IF_ERROR(payload_size);
@@ -53,43 +52,43 @@ Result<Frame> LogWriter::AppendFrame(LogEntry entry, std::string_view payload, u
   FrameHeader header{frame_marker_, ++head_.sequence, durable_sequence_,
                      static_cast<uint32_t>(encoded_entry_.size())};
   header.checksum = ComputeFrameChecksum(head_.position, header, encoded_entry_);
-  StageBytes(reinterpret_cast<const char*>(&header), sizeof(header));
-  StageBytes(encoded_entry_.data(), encoded_entry_.size());
+  encoded_entry_.insert(0, reinterpret_cast<const char*>(&header), sizeof(header));
+  StageBytes(Buffer::CopyFrom(encoded_entry_));
+  uint64_t payload_offset = 0;
   for (DiskRange& part : parts) {
-    StageBytes(nullptr, part.address - head_.position);
-    StageBytes(payload.data(), part.length);
-    payload.remove_prefix(part.length);
+    StagePadding(part.address - head_.position);
+    StageBytes(payload.Slice(payload_offset, part.length));
+    payload_offset += part.length;
     part.address = zones_.GetAddress(part.address);
   }
   unwritten_frame_ends_.push_back(end);
   return Frame{std::move(entry), std::move(parts), head_};
 }
 
-void LogWriter::StageBytes(const char* bytes, uint64_t length) {
-  for (uint64_t copied = 0; copied < length;) {
-    const uint64_t offset = head_.position % buffer_size_;
-    if (offset == 0 || buffers_.empty()) buffers_.push_back(AllocateBuffer());
-    const uint64_t count = std::min(length - copied, buffer_size_ - offset);
-    if (bytes == nullptr) {
-      std::memset(buffers_.back().get() + offset, 0, count);
-    } else {
-      std::memcpy(buffers_.back().get() + offset, bytes + copied, count);
-    }
-    copied += count;
-    head_.position += count;
-  }
+void LogWriter::StageBytes(Buffer bytes) {
+  head_.position += bytes.size();
+  unwritten_parts_.push_back(std::move(bytes));
 }
 
-std::shared_ptr<char> LogWriter::AllocateBuffer() {
-  const auto spare =
-      std::ranges::find_if(spare_buffers_, [](const auto& buffer) { return buffer.use_count() == 1; });
-  if (spare == spare_buffers_.end()) {
-    const auto owner = std::make_shared<Buffer>(Buffer::Allocate(buffer_size_));
-    return {owner, owner->data()};
+void LogWriter::StagePadding(uint64_t length) {
+  if (length != 0) StageBytes(zeros_.Slice(0, length));
+}
+
+std::vector<Buffer> LogWriter::TakeUnwrittenParts(uint64_t length) {
+  std::vector<Buffer> parts;
+  parts.reserve(unwritten_parts_.size());
+  while (length != 0) {
+    Buffer& part = unwritten_parts_.front();
+    if (part.size() > length) {
+      parts.push_back(part.Slice(0, length));
+      part = part.Slice(length, part.size() - length);
+      break;
+    }
+    length -= part.size();
+    parts.push_back(std::move(part));
+    unwritten_parts_.pop_front();
   }
-  std::shared_ptr<char> buffer = std::move(*spare);
-  spare_buffers_.erase(spare);
-  return buffer;
+  return parts;
 }
 
 uint64_t LogWriter::GetWritableEnd() const {
@@ -99,23 +98,16 @@ uint64_t LogWriter::GetWritableEnd() const {
 DiskRange LogWriter::WriteSlice(uint64_t max_length, bool is_last, Task done) {
   const uint64_t zone_size = context_.geometry.zone_size;
   const uint64_t begin = written_position_;
-  uint64_t end = std::min({begin + std::min(max_length, buffer_size_), GetWritableEnd(),
-                           AlignUp(begin + 1, zone_size), AlignUp(begin + 1, buffer_size_)});
+  uint64_t end = std::min({begin + std::min(max_length, kMaxSliceLength), GetWritableEnd(),
+                           AlignUp(begin + 1, zone_size), AlignUp(begin + 1, std::min(kMaxSliceLength, zone_size))});
   if (is_last && end == head_.position) {
-    StageBytes(nullptr, AlignUp(end, kBlockSize) - end);
+    StagePadding(AlignUp(end, kBlockSize) - end);
     end = head_.position;
   }
   end = AlignDown(end, kBlockSize);
   if (end == begin) return {};
 
   const DiskRange range{zones_.GetAddress(begin), end - begin};
-  Buffer data(std::shared_ptr<char>(buffers_.front(), buffers_.front().get() + begin % buffer_size_),
-              range.length);
-  if (end % buffer_size_ == 0) {
-    if (spare_buffers_.size() == kMaxSpareBufferCount) spare_buffers_.erase(spare_buffers_.begin());
-    spare_buffers_.push_back(std::move(buffers_.front()));
-    buffers_.pop_front();
-  }
   written_position_ = end;
   while (!unwritten_frame_ends_.empty() && unwritten_frame_ends_.front() <= end)
     unwritten_frame_ends_.pop_front();
@@ -123,8 +115,8 @@ DiskRange LogWriter::WriteSlice(uint64_t max_length, bool is_last, Task done) {
 
   const uint64_t operation_id = first_operation_id_ + operations_.size();
   operations_.emplace_back();
-  context_.device.Write(
-      range.address, std::move(data),
+  context_.device.WriteGathered(
+      range.address, TakeUnwrittenParts(range.length),
       context_.lifetime.Guard([this, operation_id, done = std::move(done)](Result<void> result) mutable {
         CompleteOperation(operation_id, result);
         done();

@@ -1,4 +1,4 @@
-// Packs frames into staging buffers, and writes and flushes them.
+// Lays out frames in the log, and writes and flushes them.
 #pragma once
 
 #include <deque>
@@ -16,8 +16,9 @@ class LogWriter {
   // Continues the log at `start`, whose position is block-aligned.
   void Start(LogCursor start, uint64_t frame_marker);
 
-  // Fails with kNoSpace if less than `reserve_bytes` would remain available.
-  Result<Frame> AppendFrame(LogEntry entry, std::string_view payload, uint64_t reserve_bytes);
+  // Fails with kNoSpace if less than `reserve_bytes` would remain available. Shares the bytes of `payload`
+  // until they have been written.
+  Result<Frame> AppendFrame(LogEntry entry, const Buffer& payload, uint64_t reserve_bytes);
 
   // As in Store. They ignore the bytes past the write limit.
   uint64_t GetUnwrittenBytes() const { return GetWritableEnd() - written_position_; }
@@ -48,21 +49,21 @@ class LogWriter {
   };
 
   uint64_t GetWritableEnd() const;
-  // Copies `bytes` to the head, or zeros if `bytes` is null.
-  void StageBytes(const char* bytes, uint64_t length);
-  std::shared_ptr<char> AllocateBuffer();
+  void StageBytes(Buffer bytes);
+  // `length` is less than a block.
+  void StagePadding(uint64_t length);
+  // Removes the first `length` bytes from `unwritten_parts_`.
+  std::vector<Buffer> TakeUnwrittenParts(uint64_t length);
   void CompleteOperation(uint64_t operation_id, const Result<void>& result);
 
   Context& context_;
   ZoneTable& zones_;
   Task on_commit_;
-  const uint64_t buffer_size_;
+  const Buffer zeros_;  // One block.
   uint64_t frame_marker_ = 0;
   std::optional<Error> failure_;
 
-  // Buffers start at multiples of `buffer_size_`. The first one contains `written_position_`.
-  std::deque<std::shared_ptr<char>> buffers_;
-  std::vector<std::shared_ptr<char>> spare_buffers_;  // Reusable once the device has released them.
+  std::deque<Buffer> unwritten_parts_;  // The bytes from `written_position_` to the head.
   std::string encoded_entry_;
 
   LogCursor head_;

@@ -146,7 +146,7 @@ class Store {
   // cleaner frees a zone, and kNoSpace if the reserve is used up too. Records without a payload have a
   // reserve of their own. Client writes are refused earlier, by StoreUsage::free_bytes.
   virtual Result<bool> CanAppend(uint64_t payload_size) = 0;
-  // Copies the record to the tail of the log. Requires CanAppend. Invokes `done` when the record is
+  // Adds the record to the tail of the log. Requires CanAppend. Invokes `done` when the record is
   // durable and visible in the index.
   virtual void Append(Record record, const Buffer& payload, Callback<void> done) = 0;
 
