@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <random>
 
 #include "disk/controlled_device.h"
 #include "rpc/loop_test_support.h"
@@ -66,6 +67,33 @@ TEST_P(UringDeviceTest, FlushCompletesAfterEveryEarlierWrite) {
   }
 }
 
+// The writes go on for long enough, and are large enough, for a fast disk to copy them on other threads.
+TEST_P(UringDeviceTest, GatheredWritesStoreTheConcatenationOfUnalignedParts) {
+  constexpr uint64_t kWriteLength = 512 * kKiB;
+  std::mt19937_64 random(1);
+  std::string bytes(2 * kDiskSize, '\0');
+  std::ranges::generate(bytes, [&] { return static_cast<char>(random()); });
+  const Buffer source = Buffer::CopyFrom(bytes);
+  for (const TimePoint end_time = loop_->GetTime() + 300ms; loop_->GetTime() < end_time;) {
+    const Buffer expected = source.Slice(random() % kDiskSize, kDiskSize);
+    for (uint64_t offset = 0; offset < kDiskSize; offset += kWriteLength) {
+      std::vector<Buffer> parts;
+      for (uint64_t position = 0; position < kWriteLength; position += parts.back().size()) {
+        const uint64_t length = random() % (random() % 2 == 0 ? 100 : 100'000);
+        parts.push_back(expected.Slice(offset + position, std::min(length, kWriteLength - position)));
+      }
+      device_->WriteGathered(offset, std::move(parts), [](Result<void> result) { EXPECT_OK(result); });
+    }
+    ASSERT_OK(Flush());
+    const Result<Buffer> stored =
+        WaitForResult<Buffer>(*loop_, [&](auto done) { device_->Read(0, kDiskSize, std::move(done)); });
+    ASSERT_TRUE(stored->view() == expected.view());
+  }
+  device_->WriteGathered(0, {source.Slice(1, kDiskSize)}, [](const Result<void>&) {});
+  loop_->Post([this] { loop_->Stop(); });
+  loop_->Run();  // The device is destroyed with that write in progress.
+}
+
 TEST_P(UringDeviceTest, SparseFileStaysSparse) {
   options_ = {.path = directory_ + "/sparse", .create_size = kDiskSize, .is_sparse = true};
   device_ = OpenUringDevice(*loop_, options_).value();
@@ -79,6 +107,10 @@ TEST_P(UringDeviceTest, SparseFileStaysSparse) {
 TEST_P(UringDeviceTest, RejectsMisalignedAndOutOfRangeRequests) {
   EXPECT_ERROR(Write(512, MakeData('a')), ErrorCode::kInvalidArgument);
   EXPECT_ERROR(Write(0, MakeData('a').Slice(512, 4096)), ErrorCode::kInvalidArgument);
+  const Result<void> gathered = WaitForResult<void>(*loop_, [&](auto done) {
+    device_->WriteGathered(0, {MakeData('a'), Buffer::CopyFrom("b")}, std::move(done));
+  });
+  EXPECT_ERROR(gathered, ErrorCode::kInvalidArgument);
   EXPECT_ERROR(Read(kDiskSize), ErrorCode::kInvalidArgument);
 }
 
