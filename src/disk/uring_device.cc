@@ -182,9 +182,10 @@ class UringDevice final : public BlockDevice {
       } else if (ring_) {
         AddToRing(std::move(operation));
       } else {
-        const int error_number = operation.transfer.kind == Kind::kFlush
-                                     ? 0
-                                     : ExecuteTransfer(file_.descriptor.get(), FindMapping(), std::move(operation.transfer));
+        const int error_number =
+            operation.transfer.kind == Kind::kFlush
+                ? 0
+                : ExecuteTransfer(file_.descriptor.get(), FindMapping(), std::move(operation.transfer));
         CompleteOperation(std::move(operation), error_number);
       }
     }
@@ -222,7 +223,8 @@ class UringDevice final : public BlockDevice {
     auto complete = lifetime_.Guard([this, sequence](int error_number) {
       CompleteOperation(std::move(thread_operations_.extract(sequence).mapped()), error_number);
     });
-    threads_->Post([this, transfer = std::move(operation.transfer), complete = std::move(complete)]() mutable {
+    threads_->Post([this, transfer = std::move(operation.transfer),
+                    complete = std::move(complete)]() mutable {
       const int error_number = ExecuteTransfer(file_.descriptor.get(), FindMapping(), std::move(transfer));
       loop_.PostFromAnyThread(
           [error_number, complete = std::move(complete)]() mutable { complete(error_number); });

@@ -181,7 +181,8 @@ void Checkpointer::AppendBlobs() {
     if (blob.bytes) {
       const std::string_view part =
           std::string_view(*blob.bytes).substr(blob.appended_length, kMaxStripeUnit);
-      const Result<Frame> frame = log_.AppendFrame(BlobFragment{static_cast<uint32_t>(part.size())}, Buffer::CopyFrom(part), 0);
+      const Result<Frame> frame =
+          log_.AppendFrame(BlobFragment{static_cast<uint32_t>(part.size())}, Buffer::CopyFrom(part), 0);
       if (!frame) return log_.SetFailure(frame.error());
       if (snapshot_ && !snapshot_->is_appending_manifest)
         RecordCheckpointFrames({frame->end.sequence, frame->end.sequence});

@@ -225,7 +225,8 @@ void Cleaner::AppendBatch(std::optional<uint64_t> destination_address, std::stri
 }
 
 bool Cleaner::AppendEntry(LogEntry entry, std::string_view payload) {
-  Result<Frame> frame = log_.AppendFrame(std::move(entry), Buffer::CopyFrom(payload), controller_.GetCleanerReserve());
+  Result<Frame> frame =
+      log_.AppendFrame(std::move(entry), Buffer::CopyFrom(payload), controller_.GetCleanerReserve());
   if (!frame) return false;
   ++pending_frame_count_;
   index_.EnqueueFrame(std::move(*frame), [this](const Result<void>&) {

@@ -54,9 +54,9 @@ void LogStore::Append(Record record, const Buffer& payload, Callback<void> done)
   // A logged write would change the digest by which another disk restores the lost page.
   const ObjectId* object = FindWrittenObject(record);
   const Result<void> intact = object != nullptr ? index_.objects().CheckIntact(*object) : Result<void>();
-  Result<Frame> frame =
-      intact ? log_.AppendFrame(std::move(record), payload, space_manager_.GetCleanerReserve())
-             : ForwardError(intact);
+  Result<Frame> frame = intact
+                            ? log_.AppendFrame(std::move(record), payload, space_manager_.GetCleanerReserve())
+                            : ForwardError(intact);
   if (!frame) {
     context_.executor.Post(context_.lifetime.Guard(
         [done = std::move(done), error = ForwardError(frame)]() mutable { done(error); }));

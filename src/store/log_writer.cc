@@ -98,8 +98,9 @@ uint64_t LogWriter::GetWritableEnd() const {
 DiskRange LogWriter::WriteSlice(uint64_t max_length, bool is_last, Task done) {
   const uint64_t zone_size = context_.geometry.zone_size;
   const uint64_t begin = written_position_;
-  uint64_t end = std::min({begin + std::min(max_length, kMaxSliceLength), GetWritableEnd(),
-                           AlignUp(begin + 1, zone_size), AlignUp(begin + 1, std::min(kMaxSliceLength, zone_size))});
+  uint64_t end =
+      std::min({begin + std::min(max_length, kMaxSliceLength), GetWritableEnd(),
+                AlignUp(begin + 1, zone_size), AlignUp(begin + 1, std::min(kMaxSliceLength, zone_size))});
   if (is_last && end == head_.position) {
     StagePadding(AlignUp(end, kBlockSize) - end);
     end = head_.position;
