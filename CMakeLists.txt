@@ -33,7 +33,7 @@ include(cmake/FairfsComponent.cmake)
 
 # In dependency order: a component may use only those before it, which fairfs_add_component checks.
 set(directories src/common src/rpc src/protocol src/erasure src/security src/disk src/scheduler src/store
-                src/replication src/metadata src/storage_server src/client src/cluster src/fuse src/admin
+                src/replication src/metadata src/client src/migration src/storage_server src/cluster src/fuse src/admin
                 src/bench src/cli)
 if(FAIRFS_BUILD_TESTS)
   list(APPEND directories tests/fakes tests/history tests/simulation tests/mount_model tests/fairness tests/faults

@@ -244,6 +244,11 @@ Json DescribeHealth(const ClusterConfig& config, const Result<ClusterStatus>& st
     document["usage"] = {{"capacity_bytes", status->usage.capacity_bytes},
                          {"free_bytes", status->usage.free_bytes},
                          {"file_count", status->usage.file_count}};
+    const MigrationStatus& migration = status->migration;
+    document["migration"] = {
+        {"unencoded_bytes", migration.unencoded_bytes},
+        {"backlog_age_s", migration.backlog_age ? Json(*migration.backlog_age / 1s) : Json()},
+        {"attempt_count", migration.attempt_count}};
     document["session_count"] = status->session_count;
     document["pending_deletion_count"] = status->pending_deletion_count;
     document["segment_move_count"] = status->segment_move_count;

@@ -1,6 +1,6 @@
 find_package(nlohmann_json REQUIRED)
 
-fairfs_add_component(bench DEPENDS fairfs_admin fairfs_client fairfs_cluster nlohmann_json::nlohmann_json)
+fairfs_add_component(bench DEPENDS fairfs_admin fairfs_client fairfs_cluster fairfs_migration nlohmann_json::nlohmann_json)
 # g++ 12 vectorizes the data generator only at -O3.
 set_source_files_properties(file_contents.cc PROPERTIES COMPILE_OPTIONS -O3)
 set_source_files_properties(physical_limit_test.cc PROPERTIES

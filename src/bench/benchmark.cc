@@ -11,9 +11,11 @@
 #include "bench/fault_injection.h"
 #include "bench/job_runner.h"
 #include "bench/report_page.h"
+#include "client/threaded_client.h"
 #include "common/available_memory.h"
 #include "common/parallel_tasks.h"
 #include "common/parse.h"
+#include "migration/blocking_migration.h"
 
 namespace fairfs {
 namespace {
@@ -34,6 +36,17 @@ Result<void> RemoveTree(Client& client, const std::string& path) {
                                                                          : client.Unlink(child));
   }
   return client.RemoveDirectory(path);
+}
+
+// Input files stand for old data, which has left the write pool.
+Result<void> MigrateDirectory(Client& client, const std::string& path) {
+  const Result<std::vector<DirectoryEntry>> entries = client.List(path);
+  FAIRFS_RETURN_IF_ERROR(entries);
+  std::vector<FileId> files;
+  for (const DirectoryEntry& entry : *entries) files.push_back(FileId{entry.attributes.inode});
+  for (const Result<void>& result : MigrateFiles(GetRuntime(client), files, [](uint64_t) {}))
+    FAIRFS_RETURN_IF_ERROR(result);
+  return {};
 }
 
 Result<void> CheckBuffersFit(const JobSpec& job, uint32_t process_count) {
@@ -134,10 +147,13 @@ Result<void> Benchmark::PrepareJob(size_t job_index) {
   FAIRFS_RETURN_IF_ERROR(client_->SetLayout(assignment.directory, job.layout));
   if (job.CreatesFiles()) return {};
   FAIRFS_RETURN_IF_ERROR(CheckBuffersFit(preparation, preparation.process_count));
-  JobRunner runner(preparation, std::move(assignment), *client_);
+  JobRunner runner(preparation, assignment, *client_);
   FAIRFS_RETURN_IF_ERROR(runner.Open(options_));
   runner.Start(GetMonotonicTime());
-  return runner.WaitUntilFinished();
+  FAIRFS_RETURN_IF_ERROR(runner.WaitUntilFinished());
+  if ((workload_.flash.disks_per_server == 0 && !workload_.erasure_code) || !job.layout.servers.empty())
+    return {};
+  return MigrateDirectory(*client_, assignment.directory);
 }
 
 Result<RunResults> Benchmark::Run(WorkerId worker, std::optional<WallTime> start_time,

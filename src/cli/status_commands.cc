@@ -40,6 +40,9 @@ void PrintSummary(const Json& sample) {
   const Json& usage = sample["usage"];
   fmt::print("\nspace             {} of {} free, {} files\n", FormatSize(usage["free_bytes"]),
              FormatSize(usage["capacity_bytes"]), usage["file_count"].dump());
+  const Json& age_s = sample["migration"]["backlog_age_s"];
+  fmt::print("not encoded       {}{}\n", FormatSize(sample["migration"]["unencoded_bytes"]),
+             age_s.is_null() ? "" : fmt::format(", waiting for up to {} s", age_s.dump()));
   fmt::print("release           {}\n", EscapeText(FormatReleases(sample["releases"])));
 }
 

@@ -28,6 +28,7 @@ class ClientThread {
 
   // Only for use on this thread.
   ClientCore& core() { return core_; }
+  Transport& transport() { return *transport_; }
   EventLoop& loop() { return *loop_; }
   bool IsCurrent() const { return current_thread == this; }
   static bool IsAnyCurrent() { return current_thread != nullptr; }

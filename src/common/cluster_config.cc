@@ -38,6 +38,19 @@ void ReadBaselineKeys(const TomlTable& table, SchedulerConfig& config) {
 }
 
 // Returns the [baseline] table, or an empty string if every key has its default.
+void ReadMigration(const TomlTable& table, MigrationConfig& config) {
+  table.ReadBool("automatic", config.is_automatic);
+  double cold_age_s = ConvertToSeconds(config.cold_age);
+  table.ReadNumber("cold_age_s", cold_age_s, 0, 1e9);
+  config.cold_age = ConvertFromSeconds(cold_age_s);
+}
+
+std::string FormatMigration(const MigrationConfig& config) {
+  if (config == MigrationConfig()) return "";
+  return fmt::format("\n[migration]\nautomatic = {}\ncold_age_s = {}\n", config.is_automatic,
+                     ConvertToSeconds(config.cold_age));
+}
+
 std::string FormatBaseline(const SchedulerConfig& config) {
   const SchedulerConfig defaults;
   std::string text;
@@ -182,6 +195,7 @@ Result<ClusterConfig> ReadClusterConfig(const Result<TomlTable>& root, const std
   // Cluster files of release 0.1.0 have the keys of [baseline] in [scheduler].
   ReadSchedulerConfig(root->GetTable("scheduler"), config.scheduler);
   ReadBaselineKeys(root->GetTable("baseline"), config.scheduler);
+  ReadMigration(root->GetTable("migration"), config.migration);
   config.security = ReadSecurityConfig(root->GetTable("security"))
                         .ResolvePaths(std::filesystem::absolute(path).parent_path());
   config.security.cluster_name = config.name;
@@ -256,6 +270,7 @@ std::string FormatClusterConfig(const ClusterConfig& config, const std::string& 
   std::string text = fmt::format("name = {}\n\n[scheduler]\nseek_discount = {}\n",
                                  QuoteTomlString(config.name), scheduler.seek_discount);
   text += FormatBaseline(scheduler);
+  text += FormatMigration(config.migration);
   text += FormatSecurity(config.security, directory);
   for (const EtcdMemberConfig& member : config.etcd_members) {
     text += fmt::format("\n[[etcd]]\nclient_address = {}\npeer_address = {}\ndirectory = {}\n",

@@ -93,6 +93,14 @@ struct SchedulerConfig {
   bool operator==(const SchedulerConfig&) const = default;
 };
 
+// See docs/pools.md.
+struct MigrationConfig {
+  bool is_automatic = true;  // Otherwise only `fairfs migrate` encodes data.
+  Duration cold_age = 10min;
+
+  bool operator==(const MigrationConfig&) const = default;
+};
+
 // See docs/security.md. A cluster file enables security unless it says `enabled = false`.
 struct SecurityConfig {
   std::string key_file;      // Empty if security is disabled.
@@ -111,6 +119,7 @@ struct ClusterConfig {
   std::vector<MetadataServerConfig> metadata_servers;  // Never empty.
   std::vector<StorageServerConfig> storage_servers;    // Indexed by ServerId.
   SchedulerConfig scheduler;
+  MigrationConfig migration;
   SecurityConfig security;
   double scrub_period_days = kDefaultScrubPeriodDays;
 

@@ -362,6 +362,15 @@ FileSystemUsage ClusterState::GetUsage() const {
   return usage;
 }
 
+uint64_t ClusterState::CountReplicatedBytes() const {
+  uint64_t byte_count = 0;
+  for (const GroupInfo& group : map_.groups) {
+    const DiskInfo& primary = map_.disks[group.members.front().disk.value];
+    byte_count += controller_.monitor().GetStoredGroup(primary, group.id).byte_count;
+  }
+  return byte_count;
+}
+
 size_t ClusterState::CountStorageServers() const {
   std::set<ServerId> servers;
   for (const DiskInfo& disk : map_.disks) {

@@ -52,7 +52,8 @@ class ClusterState {
   Result<std::vector<StripeTarget>> SelectGroups(const std::vector<WeightedPair>& pairs,
                                                  const LayoutPolicy& policy, uint64_t byte_count);
 
-  FileSystemUsage GetUsage() const;  // Without the file count.
+  FileSystemUsage GetUsage() const;       // Without the file count.
+  uint64_t CountReplicatedBytes() const;  // One copy of each group, as of the last reports.
   std::vector<DiskHealth> GetDiskHealth() const;
   size_t CountStorageServers() const;  // Those with a disk that is not removed.
 

@@ -38,6 +38,8 @@ class Leader {
 
   void FindDeletedFiles(const FindDeletedFilesRequest& request, Callback<FindDeletedFilesReply> done);
 
+  MigrationTable& migrations() { return migrations_; }
+
   void PollLeases(const Peer& peer, const PollLeasesRequest& request, Callback<PollLeasesReply> done);
 
   // Answers every waiting request with an error. Called before destruction at the end of the term.

@@ -83,7 +83,8 @@ Result<ClusterStatus> Leader::Serve(Operation& operation, const GetClusterStatus
                        .pending_truncation_count = reclaimer_.CountTruncations(),
                        .pending_deletion_count = reclaimer_.CountDeletions(),
                        .segment_move_count = mover_.move_count(),
-                       .stripes = cluster_.GetStripeHealth()};
+                       .stripes = cluster_.GetStripeHealth(),
+                       .migration = migrations_.GetStatus()};
 }
 
 }  // namespace fairfs

@@ -156,6 +156,10 @@ void MetadataService::RegisterHandlers() {
         if (!leader_) return done(MakeNotLeaderError());
         leader_->FindDeletedFiles(request, std::move(done));
       });
+  dispatcher_.Register<DescribeObjectsRequest>(
+      [this](const Peer&, const DescribeObjectsRequest& request, Callback<DescribeObjectsReply> done) {
+        done(leader_ ? leader_->migrations().DescribeObjects(request) : MakeNotLeaderError());
+      });
   dispatcher_.Register<GetReplicaStatusRequest>([this](const Peer&, const GetReplicaStatusRequest&,
                                                        Callback<ReplicaStatus> done) { done(GetStatus()); });
   dispatcher_.Register<ReadSnapshotRequest>(

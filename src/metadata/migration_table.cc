@@ -18,11 +18,16 @@ JobId GetWriterJob(const Inode& inode) {
 }  // namespace
 
 MigrationTable::MigrationTable(SpeculativeState& state, Transport& transport, const ClusterState& cluster)
-    : executor_(state.executor()), attempts_(state, transport, cluster) {
+    : state_(state), executor_(state.executor()), cluster_(cluster), attempts_(state, transport, cluster) {
   lifetime_.SchedulePeriodically(executor_, kClaimTimeout, [this] {
     std::erase_if(claims_,
                   [&](const auto& entry) { return entry.second.expiry_time <= executor_.GetTime(); });
   });
+}
+
+bool MigrationTable::IsClaimed(SegmentId segment) const {
+  const auto claim = claims_.find(segment);
+  return claim != claims_.end() && executor_.GetTime() < claim->second.expiry_time;
 }
 
 bool MigrationTable::TakeClaim(const SegmentClaim& claim) {
@@ -44,10 +49,14 @@ Result<ClaimedSegment> MigrationTable::Execute(Operation& operation, const Claim
   FAIRFS_RETURN_IF_ERROR(WaitForAudit(operation, *inode));
   std::optional<SegmentLayout> layout = LoadSegment(transaction, *inode, index);
   if (!layout) return MakeError(ErrorCode::kNotFound, "file {} has no segment {}", file, index);
-  if ((inode->has_bases && IsEvicting(transaction, request.claim.segment)) || transaction.IsAborted() ||
-      !TakeClaim(request.claim)) {
-    return MakeError(ErrorCode::kWouldBlock, "segment {} of file {} is being migrated", index, file);
+  // Its objects still list data that a base has.
+  if (transaction.IsAborted() || (!IsClaimed(request.claim.segment) && inode->has_bases &&
+                                  IsEvicting(transaction, request.claim.segment))) {
+    return MakeError(ErrorCode::kUnavailable, "a group of segment {} of file {} has not dropped its data yet",
+                     index, file);
   }
+  if (!TakeClaim(request.claim))
+    return MakeError(ErrorCode::kWouldBlock, "segment {} of file {} is being migrated", index, file);
   PrepareLayout(operation, *inode, *layout);
   return ClaimedSegment{
       .layout = std::move(*layout),
@@ -74,6 +83,55 @@ Result<EmptyReply> MigrationTable::Execute(Operation& operation, const ReleaseCl
     claims_.erase(claim);
   if (MayEndAttempts(transaction, segment.file)) AbortAttempt(transaction, {segment, request.attempt});
   return EmptyReply();
+}
+
+ObjectState MigrationTable::DescribeObject(Transaction& transaction, const ObjectId& object) const {
+  const Result<Inode> inode = LoadInode(transaction, object.file);
+  if (!inode || !ChooseCodeTable(cluster_.map(), *inode)) return {};
+  const ByteRange range = GetSegmentRange(object.segment, inode->segment_size);
+  ObjectState state{.may_migrate = true,
+                    .is_claimed = IsClaimed({object.file, object.segment}),
+                    .has_writer = inode->writer_count != 0,
+                    .file_size = std::max({inode->attributes.size, inode->charged_bytes, range.begin + 1}),
+                    .change_age = std::max<Duration>(transaction.time() - inode->attributes.change_time, 0s),
+                    .job = GetWriterJob(*inode),
+                    .segment_length = range.end - range.begin};
+  if (!state.has_writer) return state;
+  const std::optional<SegmentLayout> layout = LoadSegment(transaction, *inode, object.segment);
+  if (!layout) return state;
+  uint64_t open_length = state.segment_length;
+  for (const BaseRecord& base : layout->bases.bases) open_length -= base.range.end - base.range.begin;
+  for (const auto& [group, share] : ComputeGroupShares(*layout)) {
+    if (group == object.group)
+      state.share_bytes = static_cast<uint64_t>(share * static_cast<double>(open_length));
+  }
+  return state;
+}
+
+Result<DescribeObjectsReply> MigrationTable::DescribeObjects(const DescribeObjectsRequest& request) {
+  if (request.objects.size() > kMaxInspectedObjectCount) {
+    return MakeError(ErrorCode::kLimitExceeded, "object count {} exceeds {}", request.objects.size(),
+                     kMaxInspectedObjectCount);
+  }
+  if (cluster_.is_awaiting_attachment())
+    return MakeError(ErrorCode::kUnavailable, "the restored cluster awaits `fairfs metadata attach`");
+  backlog_reports_.erase(request.server);
+  if (request.backlog_age) backlog_reports_[request.server] = {executor_.GetTime(), *request.backlog_age};
+  Transaction transaction(state_);
+  DescribeObjectsReply reply;
+  for (const ObjectId& object : request.objects) reply.objects.push_back(DescribeObject(transaction, object));
+  return reply;
+}
+
+MigrationStatus MigrationTable::GetStatus() const {
+  MigrationStatus status{.unencoded_bytes = cluster_.CountReplicatedBytes(),
+                         .attempt_count = attempts_.CountAttempts()};
+  for (const auto& [server, report] : backlog_reports_) {
+    const Duration silence = executor_.GetTime() - report.time;
+    if (silence < 5 * kBacklogReportInterval)
+      status.backlog_age = std::max(status.backlog_age, {report.age + silence});
+  }
+  return status;
 }
 
 }  // namespace fairfs

@@ -3,6 +3,7 @@
 
 #include "metadata/attempt_driver.h"
 #include "metadata/operation.h"
+#include "protocol/backlog_messages.h"
 
 namespace fairfs {
 
@@ -15,6 +16,9 @@ class MigrationTable {
   Result<RenewClaimReply> Execute(Operation& operation, const RenewClaimRequest& request);
   Result<EmptyReply> Execute(Operation& operation, const ReleaseClaimRequest& request);
 
+  Result<DescribeObjectsReply> DescribeObjects(const DescribeObjectsRequest& request);
+  MigrationStatus GetStatus() const;
+
   AttemptDriver& attempts() { return attempts_; }
 
  private:
@@ -23,12 +27,22 @@ class MigrationTable {
     TimePoint expiry_time;
   };
 
+  struct BacklogReport {
+    TimePoint time;
+    Duration age{};
+  };
+
+  bool IsClaimed(SegmentId segment) const;
+  ObjectState DescribeObject(Transaction& transaction, const ObjectId& object) const;
   // Returns false if another worker has the segment.
   bool TakeClaim(const SegmentClaim& claim);
 
+  SpeculativeState& state_;
   Executor& executor_;
+  const ClusterState& cluster_;
   AttemptDriver attempts_;
   std::map<SegmentId, Claim> claims_;
+  std::map<ServerId, BacklogReport> backlog_reports_;
   Lifetime lifetime_;
 };
 

@@ -100,6 +100,12 @@ struct MetadataServerStatus {
   uint32_t reporting_server_count = 0;  // The storage servers that have recently sent it a heartbeat.
 };
 
+struct MigrationStatus {
+  uint64_t unencoded_bytes = 0;         // In replica groups, without the second copy.
+  std::optional<Duration> backlog_age;  // Of the oldest of those that are due to migrate at some time.
+  uint64_t attempt_count = 0;           // That are being written, evicted or deleted.
+};
+
 struct ClusterStatus {
   ClusterMap map;
   std::vector<DiskHealth> disks;  // Parallel to `map.disks`.
@@ -111,6 +117,7 @@ struct ClusterStatus {
   uint64_t pending_deletion_count = 0;  // Deleted files whose objects may still occupy disks.
   uint64_t segment_move_count = 0;      // Since this leader was elected.
   StripeHealth stripes;
+  MigrationStatus migration;
 };
 
 struct GetClusterStatusRequest {

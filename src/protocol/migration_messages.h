@@ -35,7 +35,7 @@ struct ClaimedSegment {
   std::optional<uint64_t> exact_size;  // Absent if the file may have a writer.
 };
 
-// Fails with kWouldBlock while another worker has the segment or its last base is being evicted, with
+// Fails with kWouldBlock while another worker has the segment, with
 // kNotFound if the file or the segment does not exist, and with kUnsupported if it must not migrate.
 struct ClaimSegmentRequest {
   FAIRFS_METADATA_REQUEST(700, ClaimedSegment, false, kOther);

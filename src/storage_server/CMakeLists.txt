@@ -1,1 +1,2 @@
-fairfs_add_component(storage_server DEPENDS fairfs_disk fairfs_scheduler fairfs_security fairfs_store fairfs_replication)
+fairfs_add_component(storage_server DEPENDS fairfs_disk fairfs_scheduler fairfs_security fairfs_store fairfs_replication
+  fairfs_migration)

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "disk/disk_kind.h"
+#include "migration/threaded_worker.h"
 #include "rpc/stop_signals.h"
 #include "security/process_identity.h"
 #include "storage_server/disk_opener.h"
@@ -21,7 +22,7 @@ constexpr Duration kOpenCheckInterval = 100ms;
 constexpr size_t kInitialReservePerShard = 48 * kMiB;
 constexpr size_t kMaxReservePerShard = 128 * kMiB;  // In addition to the read caches.
 
-// Runs the shards on their threads, and the signal and failure handling on the calling thread.
+// Runs the shards on their threads, and migration and the signal and failure handling on the calling thread.
 class StorageServer {
  public:
   StorageServer(const ClusterConfig& config, ServerId id, ServerIdentity identity,
@@ -56,16 +57,17 @@ class StorageServer {
     pthread_setname_np(pthread_self(), fmt::format("shard-{}", index).c_str());
     std::vector<std::unique_ptr<BlockDevice>> devices;
     const std::unique_ptr<Transport> transport = loop.CreateTransport(identity_.transport_options);
-    StorageShard shard(
-        loop, *transport,
-        {.server = id_,
-         .failure_domain = server_.GetFailureDomain(),
-         .address = server_.GetShardAddress(index),
-         .metadata_addresses = metadata_addresses_,
-         .disk = BuildDiskOptions(config_.scheduler),
-         .capability_key = identity_.capability_key,
-         .on_replaced_metadata = std::bind_front(&StorageServer::HandleReplacedMetadata, this)},
-        {});
+    StorageShard shard(loop, *transport,
+                       {.server = id_,
+                        .failure_domain = server_.GetFailureDomain(),
+                        .address = server_.GetShardAddress(index),
+                        .metadata_addresses = metadata_addresses_,
+                        .disk = BuildDiskOptions(config_.scheduler),
+                        .capability_key = identity_.capability_key,
+                        .on_replaced_metadata = std::bind_front(&StorageServer::HandleReplacedMetadata, this),
+                        .migrate_segment = std::bind_front(&ThreadedWorker::MigrateSegment,
+                                                           &migration_worker_, std::ref(loop))},
+                       {});
     if (const Result<void> started = shard.Start(); !started) {
       main_loop_->PostFromAnyThread([this, error = started.error()] { StopWithError(error); });
       return;
@@ -130,6 +132,12 @@ class StorageServer {
   const std::vector<Address> metadata_addresses_;
   const StorageServerConfig& server_;
   const std::unique_ptr<EventLoop> main_loop_ = EventLoop::Create();
+  ThreadedWorker migration_worker_{*main_loop_,
+                                   identity_.transport_options,
+                                   {.server = id_,
+                                    .shard_address = server_.GetShardAddress(0),
+                                    .metadata_addresses = metadata_addresses_,
+                                    .config = config_.migration}};
   size_t failed_disk_count_ = 0;
   std::vector<Address> restart_addresses_;
   std::optional<Error> failure_;

@@ -109,6 +109,9 @@ StorageShard::StorageShard(Executor& executor, Transport& transport, ShardOption
   RegisterClientHandlers();
   RegisterMemberHandlers();
   RegisterDiskHandlers();
+  RegisterMigrationHandlers(
+      executor_, dispatcher_, options_.capability_key, [this](DiskId id) { return FindDisk(id); },
+      options_.migrate_segment);
 }
 
 ServedDisk& StorageShard::AddDisk(ShardDisk disk) {

@@ -11,6 +11,7 @@
 #include "security/capability_key.h"
 #include "storage_server/chunk_read_service.h"
 #include "storage_server/heartbeat_sender.h"
+#include "storage_server/migration_service.h"
 #include "storage_server/request_admitter.h"
 #include "storage_server/served_disk.h"
 
@@ -26,6 +27,7 @@ struct ShardOptions {
   // Runs once the metadata has been restored or replaced. The disks stay offline until a new shard opens
   // them.
   std::function<void(const std::vector<Address>& metadata_addresses)> on_replaced_metadata;
+  SegmentMigrator migrate_segment;  // May be null.
 };
 
 // Routes requests to the replicas on its disks. Performs I/O only through its arguments.

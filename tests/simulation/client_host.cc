@@ -3,11 +3,8 @@
 #include <spdlog/spdlog.h>
 
 namespace fairfs {
-namespace {
 
-PathReference MakePath(uint32_t file) { return {.path = fmt::format("file{}", file)}; }
-
-}  // namespace
+PathReference MakeFilePath(uint32_t file) { return {.path = fmt::format("file{}", file)}; }
 
 ClientHost::ClientHost(SimulationContext& context, uint32_t index, History& history)
     : SimulatedHost(context, fmt::format("client{}", index)), index_(index), history_(history) {}
@@ -65,7 +62,7 @@ void ClientHost::CreateFile(uint32_t file, const std::optional<LayoutPolicy>& po
 void ClientHost::OpenFile(OpenRequest request, uint32_t file, const CallOptions& options,
                           Callback<std::shared_ptr<FileHandle>> done) {
   request.context = MakeRequestContext();
-  request.path = MakePath(file);
+  request.path = MakeFilePath(file);
   request.is_writable = true;
   opened_files_.insert(file);
   core_->Open(std::move(request), /*write_behind_bytes=*/0, options,
@@ -83,7 +80,7 @@ void ClientHost::CloseFile(uint32_t file) {
 void ClientHost::RunOperation(const Operation& operation, const CallOptions& options,
                               Callback<Outcome> done) {
   if (operation.kind == OperationKind::kUnlink) {
-    return core_->CallMetadata(RemoveRequest{MakeRequestContext(), MakePath(operation.file)}, options,
+    return core_->CallMetadata(RemoveRequest{MakeRequestContext(), MakeFilePath(operation.file)}, options,
                                [done = std::move(done)](const Result<RemoveReply>& reply) mutable {
                                  done(reply ? Result<Outcome>() : ForwardError(reply));
                                });
@@ -94,7 +91,7 @@ void ClientHost::RunOperation(const Operation& operation, const CallOptions& opt
   }
   if (operation.kind == OperationKind::kGetSize) {
     return core_->Stat(
-        {MakeRequestContext(), MakePath(operation.file)}, options,
+        {MakeRequestContext(), MakeFilePath(operation.file)}, options,
         [done = std::move(done)](const Result<FileAttributes>& attributes) mutable {
           done(attributes ? Result<Outcome>(Outcome{attributes->size}) : ForwardError(attributes));
         });

@@ -12,6 +12,8 @@ namespace fairfs {
 // Longer than any sequence of faults, so an operation with this timeout must not time out.
 inline constexpr Duration kLongTimeout = 10min;
 
+PathReference MakeFilePath(uint32_t file);
+
 struct ClientLoad {
   uint32_t concurrency = 2;
   Duration max_think_time = 100ms;
@@ -28,6 +30,7 @@ class ClientHost final : public SimulatedHost {
   OperationId Submit(
       Operation operation, Duration timeout = kLongTimeout, Task done = [] {});
   void CreateFile(uint32_t file, const std::optional<LayoutPolicy>& policy, Callback<void> done);
+  void CloseFile(uint32_t file);
   // Returns the attributes from when `file` was last opened.
   const FileAttributes& GetAttributes(uint32_t file) const { return handles_.at(file)->GetAttributes(); }
 
@@ -51,7 +54,6 @@ class ClientHost final : public SimulatedHost {
   RequestContext MakeRequestContext() const;
   void OpenFile(OpenRequest request, uint32_t file, const CallOptions& options,
                 Callback<std::shared_ptr<FileHandle>> done);
-  void CloseFile(uint32_t file);
   void RunOperation(const Operation& operation, const CallOptions& options, Callback<Outcome> done);
   static void RunOnHandle(const Operation& operation, FileHandle& handle, const CallOptions& options,
                           Callback<Outcome> done);

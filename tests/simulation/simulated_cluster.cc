@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "history/checker.h"
+#include "migration/file_migrator.h"
 #include "protocol/pools.h"
 #include "protocol/storage_messages.h"
 #include "replication/group_recovery.h"
@@ -41,7 +42,7 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterOptions& options)
       scheduler_(seed),
       network_(scheduler_, options.max_network_delay),
       context_{scheduler_, network_, ListMetadataAddresses(options.metadata_host_count),
-               options.max_clock_drift},
+               options.max_clock_drift, options.migration},
       admin_executor_(scheduler_, "admin"),
       admin_transport_(network_.CreateTransport(admin_executor_, "admin", {.is_server = true})),
       leader_client_(*admin_transport_, context_.metadata_addresses) {
@@ -65,6 +66,8 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterOptions& options)
   });
   for (SimulatedHost* host : hosts_) host->Start();
 }
+
+SimulatedCluster::~SimulatedCluster() = default;
 
 MetadataHost* SimulatedCluster::FindLeader() {
   const auto leader = std::ranges::find_if(metadata_hosts_, &MetadataHost::IsLeader);
@@ -151,6 +154,24 @@ void SimulatedCluster::AcceptLossOfDestroyedDisks(const ClusterStatus& status) {
 Result<void> SimulatedCluster::CreateFile(uint32_t file, const std::optional<LayoutPolicy>& policy) {
   return WaitForCallback<void>(
       [&](auto done) { client_hosts_.front().CreateFile(file, policy, std::move(done)); });
+}
+
+void SimulatedCluster::StartMigration(uint32_t file, Callback<void> done) {
+  if (!migrator_) {
+    admin_client_.emplace(admin_executor_, *admin_transport_, ClientCoreOptions{context_.metadata_addresses});
+    migrator_ = std::make_unique<FileMigrator>(admin_executor_, *admin_transport_, *admin_client_,
+                                               RequestContext(), /*timeout=*/30s);
+  }
+  admin_client_->CallMetadata(
+      StatRequest{.path = MakeFilePath(file)}, {},
+      [this, done = std::move(done)](const Result<FileAttributes>& attributes) mutable {
+        if (!attributes) return done(ForwardError(attributes));
+        migrator_->MigrateFile(FileId{attributes->inode}, std::move(done));
+      });
+}
+
+Result<void> SimulatedCluster::MigrateFile(uint32_t file) {
+  return WaitForCallback<void>([&](auto done) { StartMigration(file, std::move(done)); });
 }
 
 Operation SimulatedCluster::WaitForOperation(OperationId id, Duration timeout) {

@@ -8,6 +8,8 @@
 
 namespace fairfs {
 
+class FileMigrator;
+
 struct ClusterOptions {
   uint32_t storage_host_count = 3;
   uint32_t disks_per_host = 1;
@@ -25,6 +27,7 @@ struct ClusterOptions {
   SimulatedDiskOptions flash{.max_latency = 100us};
   // The first WaitUntilSettled gives the capacity pool this code, and waits for its table.
   std::optional<ErasureCode> erasure_code;
+  std::optional<MigrationOptions> migration;  // See SimulationContext. Each host adds its identity.
 };
 
 // The methods that wait advance virtual time, so they must not be called from a task.
@@ -32,6 +35,7 @@ class SimulatedCluster {
  public:
   // Starts every host.
   SimulatedCluster(uint64_t seed, const ClusterOptions& options);
+  ~SimulatedCluster();
 
   EventScheduler& scheduler() { return scheduler_; }
   Random& random() { return scheduler_.random(); }
@@ -41,9 +45,18 @@ class SimulatedCluster {
   std::deque<MetadataHost>& metadata_hosts() { return metadata_hosts_; }
   std::deque<ClientHost>& client_hosts() { return client_hosts_; }
   const std::vector<SimulatedHost*>& hosts() const { return hosts_; }
+  const std::vector<Address>& metadata_addresses() const { return context_.metadata_addresses; }
   // Returns nullptr if no metadata server holds the lease.
   MetadataHost* FindLeader();
   uint64_t GetTrimmedLogIndex() const { return log_state_.trimmed_index; }
+
+  template <typename T, typename Start>
+  Result<T> WaitForCallback(Start start) {
+    const auto result = std::make_shared<std::optional<Result<T>>>();
+    start(Callback<T>([result](Result<T> value) { result->emplace(std::move(value)); }));
+    if (scheduler_.RunUntil([&] { return result->has_value(); }, 60s)) return std::move(**result);
+    return MakeError(ErrorCode::kDeadlineExceeded, "no result within 60 s");
+  }
 
   // Sends a request from a host that no fault affects, and waits for the reply.
   template <typename Request>
@@ -60,6 +73,10 @@ class SimulatedCluster {
   // Gives up the disks that are down in `map`.
   Result<void> AcceptLoss(const ClusterMap& map, GroupId id);
   Result<void> CreateFile(uint32_t file, const std::optional<LayoutPolicy>& policy = std::nullopt);
+  // These do what `fairfs migrate` does, from a host that no fault affects. They need
+  // ClusterOptions::migration.
+  void StartMigration(uint32_t file, Callback<void> done);
+  Result<void> MigrateFile(uint32_t file);
   // Returns the operation once it has completed or `timeout` has passed.
   Operation WaitForOperation(OperationId id, Duration timeout = 60s);
   // Waits until every disk is up, every group has exactly two synced members, every member of a code set is
@@ -75,14 +92,6 @@ class SimulatedCluster {
   std::vector<std::string> ListViolations() const;
 
  private:
-  template <typename T, typename Start>
-  Result<T> WaitForCallback(Start start) {
-    const auto result = std::make_shared<std::optional<Result<T>>>();
-    start(Callback<T>([result](Result<T> value) { result->emplace(std::move(value)); }));
-    if (scheduler_.RunUntil([&] { return result->has_value(); }, 60s)) return std::move(**result);
-    return MakeError(ErrorCode::kDeadlineExceeded, "no result within 60 s");
-  }
-
   template <typename Request>
   Result<typename Request::Reply> CallLeader(const Request& request);
   RequestContext MakeMutationContext();
@@ -105,6 +114,8 @@ class SimulatedCluster {
   const std::unique_ptr<Transport> admin_transport_;
   LeaderClient leader_client_;
   uint64_t admin_sequence_ = 0;
+  std::optional<ClientCore> admin_client_;  // Created on demand.
+  std::unique_ptr<FileMigrator> migrator_;
   std::deque<StorageHost> storage_hosts_;
   std::deque<MetadataHost> metadata_hosts_;
   std::deque<ClientHost> client_hosts_;

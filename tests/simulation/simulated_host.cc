@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "metadata/metadata_service.h"
+#include "migration/migration_worker.h"
 #include "storage_server/storage_shard.h"
 
 namespace fairfs {
@@ -40,6 +41,7 @@ void SimulatedHost::SetPaused(bool is_paused) {
 
 struct StorageHost::Components {
   std::vector<std::shared_ptr<BlockDevice>> devices;
+  std::unique_ptr<MigrationWorker> worker;
   std::optional<StorageShard> shard;
 };
 
@@ -67,6 +69,13 @@ void StorageHost::StartComponents() {
   options.address = GetAddress();
   options.metadata_addresses = context().metadata_addresses;
   options.disk.store = store_options_;
+  if (std::optional<MigrationOptions> migration = context().migration) {
+    migration->server = id_;
+    migration->shard_address = GetAddress();
+    migration->metadata_addresses = context().metadata_addresses;
+    components_->worker = MigrationWorker::Create(executor(), transport(), std::move(*migration));
+    options.migrate_segment = std::bind_front(&MigrationWorker::MigrateSegment, components_->worker.get());
+  }
   components_->shard.emplace(executor(), transport(), std::move(options), std::move(shard_disks));
   FAIRFS_CHECK(components_->shard->Start());
 }

@@ -3,6 +3,7 @@
 
 #include "fakes/memory_log.h"
 #include "fakes/memory_store.h"
+#include "migration/migration_options.h"
 #include "protocol/cluster_messages.h"
 #include "simulation/simulated_disk.h"
 #include "simulation/simulated_network.h"
@@ -18,6 +19,7 @@ struct SimulationContext {
   SimulatedNetwork& network;
   std::vector<Address> metadata_addresses;
   double max_clock_drift = 0;  // Each process's clock rate is within this fraction of true time.
+  std::optional<MigrationOptions> migration;  // Without it, storage servers run no worker.
 };
 
 // The methods must not be called from a task of the host's own process. Each has no effect if the host is

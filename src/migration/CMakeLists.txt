@@ -1,0 +1,1 @@
+fairfs_add_component(migration DEPENDS fairfs_client fairfs_erasure)

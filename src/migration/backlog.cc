@@ -1,0 +1,251 @@
+#include "migration/backlog.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/backoff.h"
+#include "protocol/pools.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kStepInterval = 50ms;
+constexpr Duration kMapInterval = 1s;
+constexpr Duration kRequestTimeout = 2s;
+// The shard remembers growing objects for 2 s.
+constexpr Duration kPollInterval = 500ms;
+constexpr Duration kScanPause = 5s;
+constexpr size_t kMaxCandidateCount = 8192;  // For each disk. The scan fills at most half.
+// Only the leader knows when a file is closed. A candidate that has been idle for long is asked about rarely.
+constexpr Duration kMinDescriptionInterval = 1s;
+constexpr Duration kMaxDescriptionInterval = 30s;
+constexpr Duration kFirstRetryDelay = 100ms;
+constexpr Duration kMaxRetryDelay = 10min;
+
+// Limits on the running migrations. A job with a small share of the disks must not occupy them all.
+constexpr uint64_t kMinLargeLength = 16 * kMiB;
+constexpr size_t kMaxLargeCountPerJob = 2;
+constexpr size_t kMaxCountPerJob = 16;
+constexpr size_t kMaxCount = 64;
+
+bool IsLarge(const ObjectState& state) {
+  return state.segment_length >= kMinLargeLength && (state.has_writer || state.file_size >= kMinLargeLength);
+}
+
+SegmentId GetSegment(const ObjectId& object) { return {object.file, object.segment}; }
+
+}  // namespace
+
+Backlog::Backlog(WorkerContext& context) : context_(context), executor_(context.executor()) {
+  executor_.SchedulePeriodically(kStepInterval, [this] { RunStep(); });
+}
+
+void Backlog::RunStep() {
+  const TimePoint now = executor_.GetTime();
+  if (now >= map_time_) {
+    map_time_ = now + kMapInterval;
+    context_.RefreshMap();
+    const ClusterMap& map = context_.map();
+    const bool has_code =
+        std::ranges::any_of(map.pools, [](const PoolInfo& pool) { return pool.code_table.has_value(); });
+    for (const DiskInfo& info : map.disks) {
+      if (has_code && info.server == context_.options().server && info.is_up) disks_.try_emplace(info.id);
+    }
+  }
+  for (auto& [id, disk] : disks_) {
+    const DiskInfo& info = *context_.map().FindDisk(id);
+    if (!info.is_up) {
+      disk.candidates.clear();
+    } else if (now >= disk.next_poll_time) {
+      PollDisk(info, disk);
+    }
+  }
+  DescribeCandidates();
+}
+
+void Backlog::PollDisk(const DiskInfo& info, Disk& disk) {
+  const TimePoint now = executor_.GetTime();
+  std::vector<std::pair<TimePoint, ObjectId>> watched;
+  for (const auto& [object, candidate] : disk.candidates)
+    watched.emplace_back(candidate.inspection_time, object);
+  const auto last = watched.begin() + std::min(std::ssize(watched), ptrdiff_t{kMaxInspectedObjectCount});
+  std::ranges::nth_element(watched, last);
+  InspectDiskRequest request{info.id};
+  for (auto entry = watched.begin(); entry != last; ++entry) request.objects.push_back(entry->second);
+  if (now >= disk.scan_start_time && disk.candidates.size() < kMaxCandidateCount / 2)
+    request.first_object = disk.next_object;
+  disk.next_poll_time = TimePoint::max();
+  auto handle_reply = [this, &disk, request, now, pool = info.pool](const Result<InspectDiskReply>& reply) {
+    disk.next_poll_time = now + kPollInterval;
+    if (!reply) return;
+    disk.pressure = ClassifyPressure(IsFlashPool(context_.map(), pool), reply->used_fraction);
+    if (disk.pressure >= Pressure::kFillingFlash) disk.next_poll_time = now;
+    for (const ObjectSummary& summary : reply->objects) RecordObject(disk, summary);
+    for (const ObjectId& object : request.objects) {
+      const auto candidate = disk.candidates.find(object);
+      if (candidate != disk.candidates.end() && candidate->second.inspection_time != executor_.GetTime())
+        disk.candidates.erase(candidate);
+    }
+    if (!request.first_object) return;
+    // The leader need not hear of each small file that stays on flash.
+    const bool keeps_small_files =
+        disk.pressure != Pressure::kHardDisk && disk.pressure != Pressure::kShortFlash;
+    for (const ObjectSummary& summary : reply->scanned_objects) {
+      if (!keeps_small_files || summary.data_end >= kFirstSegmentSize) RecordObject(disk, summary);
+    }
+    disk.next_object = reply->next_object.value_or(ObjectId());
+    if (!reply->next_object) disk.scan_start_time = now + kScanPause;
+  };
+  SendRequest(context_.client().transport, info.address, request, kRequestTimeout, std::move(handle_reply));
+}
+
+void Backlog::RecordObject(Disk& disk, const ObjectSummary& summary) {
+  if (disk.candidates.size() >= kMaxCandidateCount && !disk.candidates.contains(summary.object)) return;
+  const TimePoint now = executor_.GetTime();
+  const auto [entry, is_new] = disk.candidates.try_emplace(summary.object);
+  Candidate& candidate = entry->second;
+  if (is_new) candidate.write_time = now;
+  if (std::exchange(candidate.digest, summary.digest) != summary.digest || is_new) {
+    candidate.change_time = now;
+    candidate.tried_thoroughness.reset();
+  }
+  candidate.activity = {summary.data_bytes, now - candidate.change_time};
+  candidate.inspection_time = now;
+}
+
+std::optional<Thoroughness> Backlog::FindDueThoroughness(const Disk& disk, const Candidate& candidate) const {
+  ObjectState state = *candidate.state;
+  state.change_age += executor_.GetTime() - candidate.description_time;
+  const std::optional<Thoroughness> thoroughness =
+      JudgeObject(context_.options().config, disk.pressure, candidate.activity, state).thoroughness;
+  return thoroughness > candidate.tried_thoroughness && executor_.GetTime() >= candidate.retry_time
+             ? thoroughness
+             : std::nullopt;
+}
+
+bool Backlog::IsWorthDescribing(const Disk& disk, const Candidate& candidate) const {
+  if (!candidate.state) return true;
+  const Duration age = executor_.GetTime() - candidate.description_time;
+  if (age >= std::clamp(candidate.activity.idle_time / 4, kMinDescriptionInterval, kMaxDescriptionInterval))
+    return true;
+  return !candidate.state->is_claimed && FindDueThoroughness(disk, candidate) && HasRoomFor(*candidate.state);
+}
+
+void Backlog::DescribeCandidates() {
+  if (is_describing_) return;
+  const TimePoint now = executor_.GetTime();
+  DescribeObjectsRequest request{context_.options().server};
+  // The oldest data goes first, because that frees whole zones.
+  std::vector<std::tuple<TimePoint, DiskId, ObjectId>> due;
+  for (const auto& [id, disk] : disks_) {
+    for (const auto& [object, candidate] : disk.candidates) {
+      if (candidate.state) request.backlog_age = std::max(request.backlog_age, {now - candidate.write_time});
+      if (!running_segments_.contains(GetSegment(object)) && IsWorthDescribing(disk, candidate))
+        due.emplace_back(candidate.write_time, id, object);
+    }
+  }
+  const bool has_backlog = request.backlog_age.has_value();
+  if (due.empty() && has_backlog == has_reported_backlog_ &&
+      (!has_backlog || now - report_time_ < kBacklogReportInterval)) {
+    return;
+  }
+  const auto last = due.begin() + std::min(std::ssize(due), ptrdiff_t{kMaxInspectedObjectCount});
+  std::ranges::partial_sort(due, last);
+  std::vector<std::pair<DiskId, ObjectId>> objects;
+  for (auto entry = due.begin(); entry != last; ++entry)
+    request.objects.push_back(
+        objects.emplace_back(std::get<DiskId>(*entry), std::get<ObjectId>(*entry)).second);
+  is_describing_ = true;
+  report_time_ = now;
+  has_reported_backlog_ = has_backlog;
+  context_.client().metadata.SendOnce(
+      request, kRequestTimeout,
+      [this, objects = std::move(objects)](const Result<DescribeObjectsReply>& reply) {
+        is_describing_ = false;
+        if (reply && reply->objects.size() == objects.size()) HandleStates(objects, reply->objects);
+      });
+}
+
+Backlog::Candidate* Backlog::FindCandidate(DiskId disk, const ObjectId& object) {
+  std::map<ObjectId, Candidate>& candidates = disks_.at(disk).candidates;
+  const auto entry = candidates.find(object);
+  return entry == candidates.end() ? nullptr : &entry->second;
+}
+
+void Backlog::HandleStates(const std::vector<std::pair<DiskId, ObjectId>>& objects,
+                           const std::vector<ObjectState>& states) {
+  const TimePoint now = executor_.GetTime();
+  std::vector<Choice> choices;
+  for (size_t index = 0; index < objects.size(); ++index) {
+    const auto& [id, object] = objects[index];
+    Disk& disk = disks_.at(id);
+    Candidate* candidate = FindCandidate(id, object);
+    if (candidate == nullptr) continue;
+    const ObjectState& state = candidate->state.emplace(states[index]);
+    candidate->description_time = now;
+    if (!state.has_writer) candidate->write_time = std::min(candidate->write_time, now - state.change_age);
+    if (JudgeObject(context_.options().config, disk.pressure, candidate->activity, state).stays) {
+      disk.candidates.erase(object);
+    } else if (const auto thoroughness = FindDueThoroughness(disk, *candidate);
+               thoroughness && !state.is_claimed) {
+      choices.push_back({id, object, *thoroughness, state});
+    }
+  }
+  std::ranges::stable_partition(choices, [](const Choice& choice) { return !choice.state.has_writer; });
+  // One large segment at a time leaves the next to other servers.
+  bool has_started_large = false;
+  for (const Choice& choice : choices) {
+    if (running_segments_.contains(GetSegment(choice.object)) || !HasRoomFor(choice.state) ||
+        (IsLarge(choice.state) && std::exchange(has_started_large, true))) {
+      continue;
+    }
+    Migrate(choice);
+  }
+}
+
+bool Backlog::HasRoomFor(const ObjectState& state) const {
+  if (!context_.options().config.is_automatic || running_segments_.size() >= kMaxCount) return false;
+  size_t job_count = 0;
+  size_t large_count = 0;
+  for (const auto& [segment, running] : running_segments_) {
+    job_count += running.job == state.job ? 1 : 0;
+    large_count += running.job == state.job && IsLarge(running) ? 1 : 0;
+  }
+  return job_count < kMaxCountPerJob && (!IsLarge(state) || large_count < kMaxLargeCountPerJob);
+}
+
+Coroutine Backlog::Migrate(Choice choice) {
+  const SegmentId segment = GetSegment(choice.object);
+  const uint64_t digest = FindCandidate(choice.disk, choice.object)->digest;
+  running_segments_.emplace(segment, choice.state);
+  SegmentMigration migration(context_, segment, choice.thoroughness);
+  const Result<void> result =
+      co_await AwaitCallback<void>([&](auto resume) { migration.Run(std::move(resume)); });
+  if (result && migration.encoded_bytes() != 0 && segment.index != 0) {
+    // Its disk cannot tell the short first segment of a large file from a small file.
+    SegmentMigration first(context_, {segment.file, 0}, choice.thoroughness);
+    std::ignore = co_await AwaitCallback<void>([&](auto resume) { first.Run(std::move(resume)); });
+  }
+  running_segments_.erase(segment);
+
+  const TimePoint now = executor_.GetTime();
+  Candidate* candidate = FindCandidate(choice.disk, choice.object);
+  if (candidate == nullptr) co_return;
+  if (!result && result.error().code == ErrorCode::kWouldBlock) {
+    candidate->state->is_claimed = true;
+  } else if (!result) {
+    spdlog::log(ClassifyError(result.error().code) == ErrorClass::kPermanent ? spdlog::level::warn
+                                                                             : spdlog::level::debug,
+                "segment {} of file {} has not migrated: {}", segment.index, segment.file,
+                result.error().message);
+    candidate->retry_time =
+        now + ComputeBackoff(executor_, candidate->failure_count++, kFirstRetryDelay, kMaxRetryDelay);
+  } else if (migration.encoded_bytes() == 0 && choice.thoroughness <= Thoroughness::kDenseRuns) {
+    // Writes to other objects may complete the segment.
+    candidate->retry_time = now + ComputeBackoff(executor_, candidate->failure_count++, kFirstRetryDelay,
+                                                 kMaxDescriptionInterval);
+  } else if (candidate->digest == digest) {
+    candidate->tried_thoroughness = choice.thoroughness;
+  }
+}
+
+}  // namespace fairfs

@@ -1,0 +1,68 @@
+// Finds the segments with data on this server's disks, and migrates those that are due.
+#pragma once
+
+#include "migration/migration_policy.h"
+#include "migration/segment_migration.h"
+
+namespace fairfs {
+
+// Every server that is the primary of one of a segment's objects may choose it, and the leader's claim lets
+// only one go ahead. All state here is soft: a scan of the disks rebuilds it.
+class Backlog {
+ public:
+  explicit Backlog(WorkerContext& context);
+
+ private:
+  struct Candidate {
+    uint64_t digest = 0;
+    ObjectActivity activity;
+    TimePoint change_time;  // When `digest` was first seen.
+    TimePoint write_time;   // An estimate for its oldest data.
+    TimePoint inspection_time = TimePoint::min();
+    std::optional<ObjectState> state;
+    TimePoint description_time;  // Of `state`.
+    // The last migration of this `digest` has left it in place, so only a more thorough one can help.
+    std::optional<Thoroughness> tried_thoroughness;
+    TimePoint retry_time = TimePoint::min();
+    uint32_t failure_count = 0;
+  };
+
+  struct Disk {
+    Pressure pressure = Pressure::kHardDisk;
+    std::map<ObjectId, Candidate> candidates;
+    ObjectId next_object;  // Of the scan.
+    TimePoint scan_start_time = TimePoint::min();
+    TimePoint next_poll_time = TimePoint::min();  // The maximum while a request is in flight.
+  };
+
+  struct Choice {
+    DiskId disk;
+    ObjectId object;
+    Thoroughness thoroughness = Thoroughness::kAllData;
+    ObjectState state;
+  };
+
+  void RunStep();
+  void PollDisk(const DiskInfo& info, Disk& disk);
+  void RecordObject(Disk& disk, const ObjectSummary& summary);
+  // Returns the thoroughness with which `candidate` should migrate by what is known of it.
+  std::optional<Thoroughness> FindDueThoroughness(const Disk& disk, const Candidate& candidate) const;
+  bool IsWorthDescribing(const Disk& disk, const Candidate& candidate) const;
+  void DescribeCandidates();
+  void HandleStates(const std::vector<std::pair<DiskId, ObjectId>>& objects,
+                    const std::vector<ObjectState>& states);
+  bool HasRoomFor(const ObjectState& state) const;
+  Coroutine Migrate(Choice choice);
+  Candidate* FindCandidate(DiskId disk, const ObjectId& object);
+
+  WorkerContext& context_;
+  Executor& executor_;
+  std::map<DiskId, Disk> disks_;
+  std::map<SegmentId, ObjectState> running_segments_;
+  TimePoint map_time_ = TimePoint::min();
+  TimePoint report_time_;
+  bool has_reported_backlog_ = false;
+  bool is_describing_ = false;
+};
+
+}  // namespace fairfs

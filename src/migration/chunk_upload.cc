@@ -1,0 +1,97 @@
+#include "migration/chunk_upload.h"
+
+#include "common/backoff.h"
+#include "common/concurrent_loop.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kRequestTimeout = 4s;
+constexpr uint32_t kMaxTryCount = 4;
+constexpr Duration kFirstRetryDelay = 20ms;
+constexpr Duration kMaxRetryDelay = 2s;
+
+}  // namespace
+
+ChunkUpload::ChunkUpload(WorkerContext& context, RequestSource& source, DiskId disk,
+                         ChunkDescription description, uint64_t stream)
+    : context_(context),
+      source_(source),
+      creation_{.target = {disk, context.executor().GenerateRandom()},
+                .file_system = context.map().GetIdentity(),
+                .description = description,
+                .job = description.job,
+                .stream = stream} {}
+
+template <typename Request>
+Coroutine ChunkUpload::Call(const Request& request, Buffer payload, ReplyCallback<Request> done) {
+  const DiskId disk = creation_.target.disk;
+  for (uint32_t try_count = 1;; ++try_count) {
+    auto reply = co_await AwaitCallback<WithPayload<typename Request::Reply>>([&](auto resume) {
+      SendRequest(context_.client().transport, context_.map().FindDisk(disk)->address,
+                  payload.empty() ? Lane::kControl : Lane::kData, request, payload, kRequestTimeout,
+                  std::move(resume));
+    });
+    if (reply) co_return done(std::move(reply));
+    context_.RefreshMap();
+    const Error& error = reply.error();
+    if (try_count == kMaxTryCount || ClassifyError(error.code) == ErrorClass::kPermanent ||
+        !context_.map().FindDisk(disk)->is_up) {
+      context_.AvoidDisk(disk);
+      // Another attempt may find other disks.
+      co_return done(MakeError(error.code == ErrorCode::kNoSpace ? error.code : ErrorCode::kUnavailable,
+                               "cannot write {} to disk {}: {}", FormatChunkId(creation_.description.id),
+                               disk, error.message));
+    }
+    co_await context_.Sleep(ComputeBackoff(context_.executor(), try_count, kFirstRetryDelay, kMaxRetryDelay));
+  }
+}
+
+Coroutine ChunkUpload::Create(Callback<void> done) {
+  const auto reply = co_await AwaitCallback<WithPayload<EmptyReply>>(
+      [&](auto resume) { Call(creation_, Buffer(), std::move(resume)); });
+  done(reply ? Result<void>() : ForwardError(reply));
+}
+
+void ChunkUpload::WritePieces(uint64_t offset, std::vector<CodedPiece> pieces, Callback<void> done) {
+  const size_t count = pieces.size();
+  RunConcurrentLoop(
+      count, count,
+      [this, offset, pieces = std::move(pieces), key = context_.executor().GetWallTime()](
+          size_t index, Callback<void> next) mutable {
+        const uint64_t length = pieces[index].data.size();
+        WritePiece(std::exchange(offset, offset + length), std::move(pieces[index]), key, std::move(next));
+      },
+      std::move(done));
+}
+
+Coroutine ChunkUpload::WritePiece(uint64_t offset, CodedPiece piece, WallTime ordering_key,
+                                  Callback<void> done) {
+  Executor& executor = context_.executor();
+  const TimePoint start_time = executor.GetTime();
+  WriteChunkRequest request{
+      creation_.target, {creation_.job, ordering_key}, offset, std::move(piece.checksums)};
+  while (true) {
+    request.tag.client_wait = executor.GetTime() - start_time;
+    request.tag.note = source_.notes.BuildNote(executor.GetTime());
+    const auto reply = co_await AwaitCallback<WithPayload<ServiceReceipt>>(
+        [&](auto resume) { Call(request, piece.data, std::move(resume)); });
+    if (!reply) co_return done(ForwardError(reply));
+    if (reply->body.is_admitted) {
+      source_.notes.RecordReceipt(reply->body);
+      co_return done({});
+    }
+    co_await context_.Sleep(std::clamp<Duration>(reply->body.retry_delay, 1ms, kMaxRetryDelay));
+  }
+}
+
+Coroutine ChunkUpload::Seal(Callback<void> done) {
+  const SealChunkRequest request{creation_.target};
+  const auto reply = co_await AwaitCallback<WithPayload<SealChunkReply>>(
+      [&](auto resume) { Call(request, Buffer(), std::move(resume)); });
+  if (!reply) co_return done(ForwardError(reply));
+  incarnation_ = reply->body.incarnation;
+  done({});
+}
+
+}  // namespace fairfs

@@ -1,0 +1,35 @@
+// Sends one chunk to its disk.
+#pragma once
+
+#include "erasure/reed_solomon.h"
+#include "migration/worker_context.h"
+#include "protocol/chunk_messages.h"
+
+namespace fairfs {
+
+// Must outlive its operations, as must `source`.
+class ChunkUpload {
+ public:
+  ChunkUpload(WorkerContext& context, RequestSource& source, DiskId disk, ChunkDescription description,
+              uint64_t stream);
+
+  Coroutine Create(Callback<void> done);
+  // Sends consecutive pieces together, so that the disk writes them without a seek.
+  void WritePieces(uint64_t offset, std::vector<CodedPiece> pieces, Callback<void> done);
+  Coroutine Seal(Callback<void> done);
+
+  uint64_t incarnation() const { return incarnation_; }  // Of the disk, after the seal.
+
+ private:
+  // Repeats the request after a transient error.
+  template <typename Request>
+  Coroutine Call(const Request& request, Buffer payload, ReplyCallback<Request> done);
+  Coroutine WritePiece(uint64_t offset, CodedPiece piece, WallTime ordering_key, Callback<void> done);
+
+  WorkerContext& context_;
+  RequestSource& source_;
+  const CreateChunkRequest creation_;
+  uint64_t incarnation_ = 0;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,80 @@
+#include "migration/migration_worker.h"
+
+#include "migration/backlog.h"
+
+namespace fairfs {
+namespace {
+
+constexpr size_t kMaxRunningCommandCount = 64;
+constexpr Duration kMaxReplyDelay = 1s;
+// A result is kept for this long, in case its reply is lost.
+constexpr Duration kResultLifetime = 10s;
+
+class Worker final : public MigrationWorker {
+ public:
+  Worker(Executor& executor, Transport& transport, MigrationOptions options)
+      : context_(executor, transport, std::move(options)) {}
+
+  void MigrateSegment(const MigrateSegmentRequest& request, Callback<MigrateSegmentReply> done) override {
+    const CommandKey key{request.segment, request.command_id};
+    if (!commands_.contains(key)) {
+      if (running_command_count_ >= kMaxRunningCommandCount) {
+        return done(MakeError(ErrorCode::kWouldBlock, "storage server {} is migrating {} segments",
+                              context_.options().server, running_command_count_));
+      }
+      StartCommand(key);
+    }
+    Command& command = commands_.at(key);
+    SendReply(command);
+    command.waiter = std::move(done);
+    if (command.result) return SendReply(command);
+    command.reply_timer =
+        context_.executor().ScheduleAfter(kMaxReplyDelay, [this, &command] { SendReply(command); });
+  }
+
+ private:
+  using CommandKey = std::pair<SegmentId, uint64_t>;
+
+  struct Command {
+    std::unique_ptr<SegmentMigration> migration;  // Null once there is a result.
+    std::optional<Result<MigrateSegmentReply>> result;
+    Callback<MigrateSegmentReply> waiter;
+    TimerId reply_timer = 0;
+  };
+
+  void StartCommand(const CommandKey& key) {
+    Command& command = commands_[key];
+    ++running_command_count_;
+    command.migration = std::make_unique<SegmentMigration>(context_, key.first, Thoroughness::kAllBases);
+    command.migration->Run([this, key, &command](const Result<void>& result) {
+      --running_command_count_;
+      const MigrateSegmentReply reply{/*is_complete=*/true, command.migration->encoded_bytes()};
+      command.result = result ? Result<MigrateSegmentReply>(reply) : ForwardError(result);
+      command.migration.reset();
+      SendReply(command);
+      context_.executor().ScheduleAfter(kResultLifetime, [this, key] { commands_.erase(key); });
+    });
+  }
+
+  void SendReply(Command& command) {
+    context_.executor().CancelTimer(std::exchange(command.reply_timer, 0));
+    Callback<MigrateSegmentReply> waiter = std::exchange(command.waiter, nullptr);
+    if (!waiter) return;
+    if (command.result) return waiter(*command.result);
+    waiter(MigrateSegmentReply{.encoded_bytes = command.migration->encoded_bytes()});
+  }
+
+  WorkerContext context_;
+  Backlog backlog_{context_};
+  std::map<CommandKey, Command> commands_;
+  size_t running_command_count_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<MigrationWorker> MigrationWorker::Create(Executor& executor, Transport& transport,
+                                                         MigrationOptions options) {
+  return std::make_unique<Worker>(executor, transport, std::move(options));
+}
+
+}  // namespace fairfs

@@ -1,0 +1,77 @@
+#include "migration/range_planner.h"
+
+#include <algorithm>
+
+#include "common/codec.h"
+#include "protocol/migration_messages.h"
+
+namespace fairfs {
+namespace {
+
+// One stripe of the default code and cell size.
+constexpr uint64_t kMinRunLength = 128 * kMiB;
+// A log that is appended to for long would otherwise fill the layout with short bases.
+constexpr size_t kMaxBaseCount = 256;
+
+// The tight bounds leave later appends outside the base.
+ByteRange ComputeBounds(std::span<const ByteRange> ranges) {
+  return {AlignDown(ranges.front().begin, kMaxStripeUnit), AlignUp(ranges.back().end, kMaxStripeUnit)};
+}
+
+void AddGapRanges(const RangeProblem& problem, ByteRange gap, std::vector<ByteRange>& chosen) {
+  const std::vector<ByteRange> stored = ClipRanges(problem.stored_ranges, gap);
+  if (stored.empty()) return;
+  if (problem.thoroughness >= Thoroughness::kNewData || stored.front() == gap)
+    return chosen.push_back(ComputeBounds(stored));
+  if (problem.thoroughness < Thoroughness::kDenseRuns) return;
+  for (const ByteRange& run : stored) {
+    const ByteRange inner{AlignUp(run.begin, kMaxStripeUnit), AlignDown(run.end, kMaxStripeUnit)};
+    if (inner.end >= inner.begin + kMinRunLength) chosen.push_back(inner);
+  }
+}
+
+bool IsWorthReplacing(const RangeProblem& problem, const BaseRecord& base) {
+  const uint64_t stored_bytes = CountBytes(ClipRanges(problem.stored_ranges, base.range));
+  if (stored_bytes == 0) {
+    return problem.thoroughness >= Thoroughness::kAllBases &&
+           (base.sets.table != problem.code_table || base.retired_end < base.end);
+  }
+  return problem.thoroughness >= Thoroughness::kAllData ||
+         (problem.thoroughness >= Thoroughness::kNewData && 4 * stored_bytes >= CountBytes(base.data_ranges));
+}
+
+}  // namespace
+
+std::vector<ByteRange> ChooseBaseRanges(const RangeProblem& problem) {
+  const std::vector<BaseRecord>& bases = problem.bases.bases;
+  std::vector<ByteRange> chosen;
+  uint64_t gap_begin = problem.segment.begin;
+  for (const BaseRecord& base : bases) {
+    AddGapRanges(problem, {gap_begin, base.range.begin}, chosen);
+    if (IsWorthReplacing(problem, base)) chosen.push_back(base.range);
+    gap_begin = base.range.end;
+  }
+  AddGapRanges(problem, {gap_begin, problem.segment.end}, chosen);
+  // A new base takes at most two thirds of kMaxSegmentBaseBytes.
+  const bool is_crowded = bases.size() >= kMaxBaseCount || Encode(bases).size() > kMaxSegmentBaseBytes / 4;
+  if (chosen.empty() || !is_crowded) return chosen;
+  return {{std::min(chosen.front().begin, bases.front().range.begin),
+           std::max(chosen.back().end, bases.back().range.end)}};
+}
+
+std::vector<ByteRange> ClipRanges(std::span<const ByteRange> ranges, ByteRange bounds) {
+  std::vector<ByteRange> parts;
+  for (auto range = std::ranges::upper_bound(ranges, bounds.begin, {}, &ByteRange::end);
+       range != ranges.end() && range->begin < bounds.end && bounds.begin < bounds.end; ++range) {
+    parts.push_back({std::max(range->begin, bounds.begin), std::min(range->end, bounds.end)});
+  }
+  return parts;
+}
+
+uint64_t CountBytes(std::span<const ByteRange> ranges) {
+  uint64_t byte_count = 0;
+  for (const ByteRange& range : ranges) byte_count += range.end - range.begin;
+  return byte_count;
+}
+
+}  // namespace fairfs

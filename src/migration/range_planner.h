@@ -1,0 +1,34 @@
+// Chooses the ranges of a segment that become bases. Pure functions.
+#pragma once
+
+#include <span>
+
+#include "protocol/layout.h"
+
+namespace fairfs {
+
+// Which data is worth encoding now. Each level includes the earlier ones.
+enum class Thoroughness : uint8_t {
+  kFilledGaps,  // Gaps between bases that are completely written.
+  kDenseRuns,   // Long runs without a hole.
+  kNewData,     // All data outside bases, and bases of which a quarter is overwritten.
+  kAllData,     // Bases with any overwrite.
+  kAllBases,    // Bases of another code table, or that would not survive the loss of a group.
+};
+
+struct RangeProblem {
+  ByteRange segment;
+  const SegmentBases& bases;
+  std::span<const ByteRange> stored_ranges;  // That the groups have. Sorted and not adjacent.
+  CodeTableId code_table;                    // For new bases.
+  Thoroughness thoroughness = Thoroughness::kAllBases;
+};
+
+// Returns sorted, disjoint ranges that are aligned as a base's, and that cover no base in part.
+std::vector<ByteRange> ChooseBaseRanges(const RangeProblem& problem);
+
+// Returns the parts of the sorted, disjoint `ranges` that lie inside `bounds`.
+std::vector<ByteRange> ClipRanges(std::span<const ByteRange> ranges, ByteRange bounds);
+uint64_t CountBytes(std::span<const ByteRange> ranges);
+
+}  // namespace fairfs

@@ -1,0 +1,150 @@
+#include "migration/segment_migration.h"
+
+#include "common/backoff.h"
+#include "migration/base_writer.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kRenewalInterval = kClaimTimeout / 5;
+constexpr Duration kFirstPollDelay = 10ms;
+constexpr Duration kMaxPollDelay = 200ms;
+// A file with this much on each disk of the pool fills zones of its own.
+constexpr uint64_t kMinStreamBytesPerDisk = 256 * kMiB;
+
+}  // namespace
+
+SegmentMigration::SegmentMigration(WorkerContext& context, SegmentId segment, Thoroughness thoroughness)
+    : context_(context), claim_{segment, context.executor().GenerateRandom()}, thoroughness_(thoroughness) {}
+
+Coroutine SegmentMigration::Run(Callback<void> done) {
+  const ClaimSegmentRequest request{.claim = claim_};
+  Result<ClaimedSegment> claimed = co_await context_.AwaitLeader(request);
+  if (!claimed)
+    co_return done(claimed.error().code == ErrorCode::kNotFound ? Result<void>() : ForwardError(claimed));
+  segment_ = std::move(*claimed);
+  reader_.emplace(context_, claim_.segment.file, segment_);
+  Result<void> result;
+  {
+    const Lifetime renewals;
+    renewals.SchedulePeriodically(context_.executor(), kRenewalInterval, [this] {
+      context_.CallLeader(RenewClaimRequest{.claim = claim_, .attempt = attempt_}, [](const auto&) {});
+    });
+    result = co_await AwaitCallback<void>([&](auto resume) { MigrateRanges(std::move(resume)); });
+    if (result && encoded_bytes_ != 0)
+      result = co_await AwaitCallback<void>([&](auto resume) { WaitForEvictions(std::move(resume)); });
+  }
+  // Without it, the claim and the attempt expire.
+  const ReleaseClaimRequest release{.claim = claim_, .attempt = attempt_};
+  std::ignore = co_await context_.AwaitLeader(release);
+  // The file has been deleted, or a restore has brought it back. Only the leader knows which.
+  if (!result && result.error().code == ErrorCode::kStaleHandle)
+    result.error().code = ErrorCode::kUnavailable;
+  done(std::move(result));
+}
+
+Coroutine SegmentMigration::MigrateRanges(Callback<void> done) {
+  const Deadline deadline = context_.MakeDeadline();
+  for (uint32_t count = 0; context_.map().version < segment_.layout.map_version; ++count) {
+    if (deadline.HasPassed(context_.executor().GetTime()))
+      co_return done(
+          MakeError(ErrorCode::kUnavailable, "map version {} has not arrived", segment_.layout.map_version));
+    context_.RefreshMap();
+    co_await context_.Sleep(ComputeBackoff(context_.executor(), count, 1ms, kMaxPollDelay));
+  }
+  const ByteRange segment = GetSegmentRange(claim_.segment.index, segment_.segment_size);
+  ByteRange range = segment;
+  if (segment_.exact_size) range.end = std::min(range.end, AlignUp(*segment_.exact_size, kMaxStripeUnit));
+  if (range.end <= range.begin) co_return done({});
+  Result<RangeSnapshot> snapshot = co_await AwaitCallback<RangeSnapshot>(
+      [&](auto resume) { reader_->TakeSnapshot(range, std::move(resume)); });
+  if (!snapshot) co_return done(ForwardError(snapshot));
+  const std::vector<ByteRange> chosen_ranges = ChooseBaseRanges(
+      {segment, segment_.layout.bases, snapshot->stored_ranges, segment_.code_table, thoroughness_});
+  for (const ByteRange& chosen : chosen_ranges) {
+    if (chosen != snapshot->range) {
+      snapshot = co_await AwaitCallback<RangeSnapshot>(
+          [&](auto resume) { reader_->TakeSnapshot(chosen, std::move(resume)); });
+      if (!snapshot) co_return done(ForwardError(snapshot));
+    }
+    const Result<void> result =
+        co_await AwaitCallback<void>([&](auto resume) { MigrateRange(*snapshot, std::move(resume)); });
+    if (!result) co_return done(result);
+  }
+  done({});
+}
+
+Result<AttemptRecord> SegmentMigration::PlanAttempt(RangeSnapshot snapshot, const CodeSetTable& table) {
+  // The leader issues the id.
+  BaseRequest request{BaseId{1}, claim_.segment.file, snapshot.range, std::move(snapshot.stored_ranges),
+                      snapshot.has_exact_holes};
+  for (const BaseRecord& old : segment_.layout.bases.bases) {
+    if (!AreOverlapping(old.range, snapshot.range)) continue;
+    std::ranges::copy(ClipRanges(old.data_ranges, {0, old.end}), std::back_inserter(request.data_ranges));
+    request.has_exact_holes &= old.has_exact_holes;
+  }
+  Result<BaseRecord> base = PlanBase(
+      table, std::move(request), [&](DiskId disk) { return context_.IsDiskUsable(disk); },
+      context_.options().geometry);
+  FAIRFS_RETURN_IF_ERROR(base);
+  return AttemptRecord{.file = claim_.segment.file,
+                       .segment = claim_.segment.index,
+                       .generation = segment_.generation,
+                       .job = segment_.job,
+                       .worker = context_.options().server,
+                       .base = std::move(*base),
+                       .objects = std::move(snapshot.objects)};
+}
+
+uint64_t SegmentMigration::ChooseStream(const BaseRecord& base) const {
+  const bool is_large =
+      segment_.exact_size.value_or(base.range.end) / kMinStreamBytesPerDisk >= context_.map().disks.size();
+  return is_large ? claim_.segment.file.value : segment_.job.value;
+}
+
+Coroutine SegmentMigration::MigrateRange(RangeSnapshot snapshot, Callback<void> done) {
+  const CodeSetTable* table = context_.map().FindCodeTable(segment_.code_table);
+  if (table == nullptr)
+    co_return done(
+        MakeError(ErrorCode::kUnavailable, "code table {} is not in the map", segment_.code_table));
+  Result<AttemptRecord> attempt = PlanAttempt(std::move(snapshot), *table);
+  if (!attempt) co_return done(ForwardError(attempt));
+  if (attempt->base.data_ranges.empty()) co_return done({});
+  std::vector<DiskId> disks;
+  for (const ChunkSize& chunk : BaseMap(attempt->base).ListChunks())
+    disks.push_back(FindChunkMember(*table, chunk.id)->disk);
+
+  const BeginAttemptRequest begin{
+      .attempt = *attempt,
+      .listed_bases = ListOverlappingBases(segment_.layout.bases, attempt->base.range),
+      .layout_generation = segment_.layout.generation};
+  const Result<BaseId> id = co_await context_.AwaitLeader(begin);
+  if (!id) co_return done(ForwardError(id));
+  attempt_ = attempt->base.id = *id;
+  BaseWriter writer(context_, *reader_, *attempt, std::move(disks), ChooseStream(attempt->base),
+                    encoded_bytes_);
+  Result<std::vector<uint64_t>> incarnations = co_await AwaitCallback<std::vector<uint64_t>>(
+      [&](auto resume) { writer.WriteChunks(std::move(resume)); });
+  if (!incarnations) co_return done(ForwardError(incarnations));
+  const CommitAttemptRequest commit{
+      .segment = claim_.segment, .attempt = attempt_, .incarnations = std::move(*incarnations)};
+  const Result<EmptyReply> committed = co_await context_.AwaitLeader(commit);
+  if (!committed) co_return done(ForwardError(committed));
+  attempt_ = BaseId();
+  done({});
+}
+
+Coroutine SegmentMigration::WaitForEvictions(Callback<void> done) {
+  const RenewClaimRequest request{.claim = claim_};
+  const Deadline deadline = context_.MakeDeadline();
+  for (uint32_t count = 0; !deadline.HasPassed(context_.executor().GetTime()); ++count) {
+    co_await context_.Sleep(ComputeBackoff(context_.executor(), count, kFirstPollDelay, kMaxPollDelay));
+    const Result<RenewClaimReply> reply = co_await context_.AwaitLeader(request);
+    if (!reply) co_return done(ForwardError(reply));
+    if (!reply->is_evicting) co_return done({});
+  }
+  done(MakeError(ErrorCode::kUnavailable, "a group of segment {} of file {} has not dropped its data yet",
+                 claim_.segment.index, claim_.segment.file));
+}
+
+}  // namespace fairfs

@@ -1,0 +1,38 @@
+// Takes one segment through the steps of journal/migration-protocol.md.
+#pragma once
+
+#include "migration/range_planner.h"
+#include "migration/segment_reader.h"
+
+namespace fairfs {
+
+// Must outlive its operation, or be destroyed after the executor has stopped.
+class SegmentMigration {
+ public:
+  SegmentMigration(WorkerContext& context, SegmentId segment, Thoroughness thoroughness);
+
+  // Succeeds once the chosen ranges are in bases and the groups have dropped them, or if the segment does not
+  // exist. After a retryable error, another migration may succeed. `done` runs in a later task, and may
+  // destroy this object.
+  Coroutine Run(Callback<void> done);
+
+  uint64_t encoded_bytes() const { return encoded_bytes_; }
+
+ private:
+  Coroutine MigrateRanges(Callback<void> done);
+  Coroutine MigrateRange(RangeSnapshot snapshot, Callback<void> done);
+  Coroutine WaitForEvictions(Callback<void> done);
+  // The base of the result has no data if there is nothing to encode.
+  Result<AttemptRecord> PlanAttempt(RangeSnapshot snapshot, const CodeSetTable& table);
+  uint64_t ChooseStream(const BaseRecord& base) const;
+
+  WorkerContext& context_;
+  const SegmentClaim claim_;
+  const Thoroughness thoroughness_;
+  ClaimedSegment segment_;
+  std::optional<SegmentReader> reader_;
+  BaseId attempt_;  // Zero unless one is being written.
+  uint64_t encoded_bytes_ = 0;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,47 @@
+// Reads one segment with the layout of a claim: its objects' snapshots, and then its data.
+#pragma once
+
+#include "erasure/reed_solomon.h"
+#include "migration/worker_context.h"
+
+namespace fairfs {
+
+struct RangeSnapshot {
+  ByteRange range;
+  std::vector<ObjectSnapshot> objects;
+  std::vector<ByteRange> stored_ranges;  // Of the objects. Sorted and not adjacent.
+  bool has_exact_holes = true;
+};
+
+// It never fetches another layout, so a request that an object refuses as stale is an error. It must outlive
+// its operations.
+class SegmentReader {
+ public:
+  SegmentReader(WorkerContext& context, FileId file, const ClaimedSegment& segment);
+
+  Coroutine TakeSnapshot(ByteRange range, Callback<RangeSnapshot> done);
+  // Reads consecutive `extents` of a data chunk. No bit that flips after a server has sent it gets a valid
+  // checksum.
+  Coroutine ReadPiece(std::vector<ChunkExtent> extents, Callback<CodedPiece> done);
+
+  JobResources& job_resources() { return *job_resources_; }
+
+ private:
+  struct PieceParts;
+
+  ObjectTarget BuildTarget(GroupId group) const;
+  StorageRequest BuildRead(ByteRange range);
+  Coroutine SnapshotObject(GroupId group, RangeSnapshot& snapshot, Callback<void> done);
+  void ReadUnit(ByteRange range, PieceParts& parts, Callback<void> done);
+  Coroutine ReadBase(std::shared_ptr<const BaseMap> base, PieceParts& parts, Callback<void> done);
+
+  WorkerContext& context_;
+  const FileId file_;
+  const JobId job_;
+  const uint64_t generation_;  // For the requests.
+  const StripeMap stripes_;
+  const std::shared_ptr<JobResources> job_resources_;
+  std::vector<std::shared_ptr<const BaseMap>> bases_;
+};
+
+}  // namespace fairfs
