@@ -464,3 +464,45 @@ The second command slows the disks to 5 MiB/s, so that a mix fits in about 20 Gi
 
 The current scheduler ran 320 mixes with `--first-seed 50001 --max-disks 8 --max-jobs 40 --disk-rate 32MiB --duration-s 12`. None had a job below 0.8 of both shares, or an admitted wait over 2 s.
 In 8, a job was below 0.8 of its max-min share, at worst at 0.45. The wait from end to end was over 2 s in 87, and over 10 s in 14.
+
+## Separate machines before release 0.2.0
+
+Each storage server has a virtual machine with 2 cores and one **modelled** disk of 24 MiB/s (4.5 ms seek, 1 ms flush),
+which is slower than the network. Three more machines run metadata and etcd, and there is one client machine for each four
+servers. The workload is `main-job.toml`, scaled by the number of servers, with a quarter of the processes for its two
+1 MiB jobs.
+
+The machines share their hosts with others, and their traffic passes through tunnels; steal time was 2 to 4% on the median machine and up to 34% on the worst.
+The figures are of commits `88d8ddd` and `bc41591`, before release 0.2.0.
+Targets are in parentheses, and misses are bold. No request of these runs failed or returned wrong data.
+
+### Without faults
+
+Runs of 30 s, on clusters that had run at most two before. The first column gives the median and range of three runs, and the others one run.
+The checkpoint has 2,000 processes on 64 servers. Plain TCP is a request with a 4 KiB reply beside the workload, on the median client machine.
+The latency target is 15 ms plus two round trips.
+
+| | 64 servers, library | 64 servers, `--mounts 1` | 64 servers, `--pattern segmented` | 16 servers, library |
+| --- | --- | --- | --- | --- |
+| Checkpoint, MiB/s | 613 (611-613) | 612 | 569 | 155 |
+| Of its limit (90%) | 94% (93-94%) | 93% | **87%** | 95% |
+| Slowest checkpoint write, s (3) | 1.0 (0.8-1.4) | 1.5 | **7.9** | 0.8 |
+| Worst share in 10 s (0.8) | 0.98 (0.97-0.98) | 0.97 | 0.95 | 0.95 |
+| p99 of all small reads, ms (20) | **25.2** (23.4-26.6) | **27.4** | **33.7** | 20.0 |
+| p99 of the worst job, ms (20) | **34** (29-37) | **35** | **72** | **23** |
+| Plain TCP, p50 and p99, ms | 2.6 and 8.4 | 2.5 and 8.8 | 2.6 and 9.5 | 2.6 and 8.1 |
+| Metadata leader, of one core (25%) | 14% (13-16%) | 15% | 23% | 10% |
+
+64 servers give 99% of four times what 16 give. Each segmented rank has a region of only 3 MiB, and gaps that short
+[cannot move](../docs/moves.md#limits) off a busy disk.
+
+### Under faults
+
+In [two runs of 160 s](#separate-machines-under-faults) on 64 servers, the checkpoint got 86 to 95% of the remaining bandwidth beside a slow disk, and **82** to 92% across a server's power loss (85%).
+A partition or a destroyed server left it **70 to 82%**, with writes of up to **12 s** (3) and a small-read p99 of up to **2.5 s** (0.1).
+Beside a narrow job it got **36** to 98%, and other jobs' requests waited for up to **25 s**.
+
+**Performance fell after two to three minutes at peak, even without a fault**: to **84%** of the limit, with writes of up to **6.4 s** and a small-read p99 of **158 ms**.
+The cause is not known, and it does not appear with all servers on one machine.
+
+Shares have not been measured on more than 64 machines.

@@ -78,7 +78,8 @@ class ModelCluster {
       std::vector<ShardDisk> disks;
       for (uint32_t slot = shard * disks_per_shard; disks.size() < disks_per_shard; ++slot) {
         server.devices.push_back(&devices_.emplace_back(*server.executor, server.media[slot], server.model));
-        disks.push_back({slot, server.devices.back()});
+        disks.push_back(
+            {.slot = slot, .device = server.devices.back(), .is_flash = server.model.read_concurrency > 1});
       }
       const ShardOptions options{.server = id,
                                  .failure_domain = host,

@@ -6,7 +6,10 @@
 #include <map>
 #include <set>
 
+#include "admin/pool_health.h"
+#include "protocol/pools.h"
 #include "replication/attachment.h"
+#include "replication/flash_shares.h"
 #include "replication/group_recovery.h"
 
 namespace fairfs {
@@ -98,6 +101,7 @@ Json DescribeDisks(const ClusterConfig& config, const ClusterStatus& status,
     disks.push_back({{"id", disk.id.value},
                      {"server", disk.server.value},
                      {"path", path},
+                     {"pool", GetPoolName(status.map, disk.pool)},
                      {"mode", kDiskModeNames.at(static_cast<size_t>(disk.mode))},
                      {"is_up", disk.is_up},
                      {"is_slow", disk.is_up && disk.is_slow},
@@ -123,7 +127,7 @@ Json DescribeDisks(const ClusterConfig& config, const ClusterStatus& status,
                          "reach the leader or its partners");
     } else if (disk.is_up && !health.heartbeat_age) {
       problems.push_back(name + " has not reported to the metadata leader yet");
-    } else if (disk.is_up && used_fraction > kNearlyFullFraction) {
+    } else if (disk.is_up && used_fraction > kNearlyFullFraction && !CanSpill(status.map, disk.pool)) {
       problems.push_back(fmt::format("{} is {:.0f}% full", name, 100 * used_fraction));
     }
   }
@@ -199,6 +203,7 @@ Problems ListRedundancyWarnings(const ClusterStatus& status) {
 
 Problems ListWarnings(const ClusterConfig& config, const ClusterStatus& status) {
   Problems warnings = ListRedundancyWarnings(status);
+  std::ranges::move(ListPoolWarnings(status.map), std::back_inserter(warnings));
   for (const DiskInfo& disk : status.map.disks) {
     if (!disk.is_up || !disk.is_slow) continue;
     warnings.push_back(fmt::format("disk {} ({} on storage server {}) is much slower than its peers", disk.id,
@@ -252,6 +257,7 @@ Json DescribeHealth(const ClusterConfig& config, const Result<ClusterStatus>& st
     document["session_count"] = status->session_count;
     document["pending_deletion_count"] = status->pending_deletion_count;
     document["segment_move_count"] = status->segment_move_count;
+    document["pools"] = DescribePools(*status);
     document["disks"] = DescribeDisks(config, *status, slots, problems);
     for (const auto& [key, slot] : slots) {
       if (slot.read_error_count == 0) continue;

@@ -194,6 +194,7 @@ Json History::DescribePage(Duration window) const {
           {"health", health_["health"]},
           {"problems", EscapeTexts(health_["problems"].get<std::vector<std::string>>())},
           {"usage", health_.value("usage", Json())},
+          {"pools", health_.value("pools", Json())},
           {"start_time", total.GetStartTime()},
           {"end_time", total.end_time},
           {"stale_age_s", ConvertToSeconds(kStaleSampleAge)},

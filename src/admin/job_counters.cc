@@ -42,8 +42,13 @@ void AddShares(const std::vector<ShardObservation>& shards, Interval& interval) 
   const auto shard = std::ranges::max_element(shards, {}, SumCostRates);
   if (shard == shards.end() || !shard->statistics) return;
   interval.total_cost = SumCostRates(*shard) * interval.duration_s;
-  double client_weight = 0;
-  double client_cost = 0;
+  // Jobs compete only within a pool.
+  struct PoolTotals {
+    double weight = 0;
+    double cost = 0;
+    std::vector<const JobStatistics*> clients;
+  };
+  std::map<PoolId, PoolTotals> pools;
   for (const JobStatistics& share : shard->statistics->shares) {
     const bool is_background = FindSystemJobName(share.job) != nullptr;
     const bool is_active =
@@ -53,20 +58,23 @@ void AddShares(const std::vector<ShardObservation>& shards, Interval& interval) 
     JobInterval& job = interval.jobs[share.job];
     job.weight = share.weight;
     job.limit_bytes_per_s = share.limit_bytes_per_s;
-    job.disk_count = share.disk_count;
-    job.delivered_cost = share.cost_per_s * interval.duration_s;
-    job.entitled_cost = share.entitled_share * interval.total_cost;
+    job.disk_count += share.disk_count;
+    job.delivered_cost += share.cost_per_s * interval.duration_s;
+    job.entitled_cost += share.entitled_share * interval.total_cost;
     // Background jobs have no client requests; only the scheduler counts their bytes.
     if (is_background) {
-      job.bytes = std::llround(share.bytes_per_s * interval.duration_s);
+      job.bytes += std::llround(share.bytes_per_s * interval.duration_s);
     } else {
-      client_weight += share.weight;
-      client_cost += job.delivered_cost;
+      PoolTotals& pool = pools[share.pool];
+      pool.weight += share.weight;
+      pool.cost += share.cost_per_s * interval.duration_s;
+      pool.clients.push_back(&share);
     }
   }
-  for (auto& [id, job] : interval.jobs) {
-    if (job.weight && client_weight > 0 && FindSystemJobName(id) == nullptr)
-      job.weighted_cost = *job.weight / client_weight * client_cost;
+  for (const auto& [id, pool] : pools) {
+    for (const JobStatistics* share : pool.clients) {
+      if (pool.weight > 0) interval.jobs[share->job].weighted_cost += share->weight / pool.weight * pool.cost;
+    }
   }
 }
 

@@ -49,6 +49,16 @@ constexpr auto kDiskMetrics = std::to_array<MetricField>({
     {"disk_read_errors_total", "read_error_count", "Reads that failed or had a bad checksum."},
 });
 
+constexpr auto kPoolMetrics = std::to_array<MetricField>({
+    {"pool_disks", "disk_count", "The pool's disks that are not removed."},
+    {"pool_disks_up", "up_disk_count", "Those that are online."},
+    {"pool_capacity_bytes", "capacity_bytes", "The space of the pool's disks for file data."},
+    {"pool_free_bytes", "free_bytes", "The unused part of that space on active disks that are up."},
+    {"pool_utilization_ratio", "utilization", "The mean fraction of the time for which its disks are busy."},
+    {"pool_replica_groups", "group_count", "The replica groups in the pool."},
+    {"pool_spilling_jobs", "spilling_job_count", "The jobs that have used up their part of a flash drive."},
+});
+
 class MetricList {
  public:
   void AddValue(std::string_view name, const char* help, Labels labels, const Json& value, double scale = 1) {
@@ -100,6 +110,10 @@ std::string FormatMetrics(const Json& sample, const Interval& interval, Duration
                      count);
   }
   metrics.AddValue("files", "The number of inodes.", {}, sample["usage"]["file_count"]);
+  for (const MetricField& metric : kPoolMetrics) {
+    for (const Json& pool : sample["pools"])
+      metrics.AddValue(metric.name, metric.help, {{"pool", pool["name"]}}, pool[metric.field]);
+  }
   for (const MetricField& metric : kDiskMetrics) {
     for (const Json& disk : sample["disks"]) {
       if (disk["mode"] == "removed" || disk[metric.field].is_null()) continue;

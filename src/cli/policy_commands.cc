@@ -4,7 +4,9 @@
 
 #include "cli/client_connection.h"
 #include "cli/option_values.h"
+#include "cluster/admin_client.h"
 #include "common/parse.h"
+#include "common/pool_names.h"
 
 namespace fairfs {
 namespace {
@@ -14,6 +16,8 @@ struct LayoutArguments {
   OptionalText stripe_unit;
   std::optional<uint32_t> stripe_count;
   OptionalText servers;
+  OptionalText write_pool;
+  OptionalText capacity_pool;
 };
 
 struct JobArguments {
@@ -39,40 +43,54 @@ Result<uint32_t> ParseStripeUnit(const std::string& text) {
   return static_cast<uint32_t>(*size);
 }
 
-Result<std::vector<uint32_t>> ParseServers(const std::string& text) {
-  std::vector<uint32_t> servers;
+Result<std::vector<ServerId>> ParseServers(const std::string& text) {
+  std::vector<ServerId> servers;
   if (absl::AsciiStrToLower(text) == "all") return servers;
   for (const std::string& item : std::vector<std::string>(absl::StrSplit(text, ','))) {
     const Result<uint32_t> index = ParseInteger<uint32_t>(item);
     if (!index) return ForwardError(index);
-    servers.push_back(*index);
+    servers.push_back(ServerId{*index});
   }
   return servers;
 }
 
-Result<Layout> FetchLayout(Client& client, const std::string& path) {
+template <typename Request>
+Result<typename Request::Reply> CallOnPath(AdminClient& client, const std::string& path, Request request) {
+  constexpr Duration kTimeout = 15s;  // Long enough for the election of a leader.
   if (path.empty()) return MakeError(ErrorCode::kInvalidArgument, "the path is empty");
-  return AddPathToError(path, client.GetLayout(path));
+  request.path = {.path = path};
+  return AddPathToError(path, client.CallLeader(std::move(request), kTimeout));
 }
 
-Result<void> PrintLayout(Client& client, const LayoutArguments& arguments) {
-  const Result<Layout> layout = FetchLayout(client, arguments.path);
+std::string FormatPoolChoice(const PoolChoice& pool) {
+  return pool.is_default ? fmt::format("{} ({})", kDefaultPoolKeyword, pool.name) : pool.name;
+}
+
+Result<void> PrintLayout(AdminClient& client, const LayoutArguments& arguments) {
+  const Result<LayoutPolicy> layout = CallOnPath(client, arguments.path, GetLayoutPolicyRequest());
   if (!layout) return ForwardError(layout);
-  fmt::print("stripe unit: {}\nstripe count: {}\nservers: {}\n",
+  const Result<PoolChoices> pools = CallOnPath(client, arguments.path, GetPoolPolicyRequest());
+  if (!pools) return ForwardError(pools);
+  fmt::print("stripe unit: {}\nstripe count: {}\nservers: {}\nwrite pool: {}\ncapacity pool: {}\n",
              layout->stripe_unit == 0 ? "auto" : FormatSize(layout->stripe_unit),
              layout->stripe_count == 0 ? "auto" : std::to_string(layout->stripe_count),
-             layout->servers.empty() ? "all" : fmt::to_string(fmt::join(layout->servers, ",")));
+             layout->servers.empty() ? "all" : fmt::format("{}", fmt::join(layout->servers, ",")),
+             FormatPoolChoice(pools->write_pool), FormatPoolChoice(pools->capacity_pool));
   return {};
 }
 
-Result<void> SetLayout(Client& client, const LayoutArguments& arguments) {
-  Result<Layout> layout = FetchLayout(client, arguments.path);
+Result<void> SetLayout(AdminClient& client, const LayoutArguments& arguments) {
+  Result<LayoutPolicy> layout = CallOnPath(client, arguments.path, GetLayoutPolicyRequest());
   if (!layout) return ForwardError(layout);
   FAIRFS_RETURN_IF_ERROR(
       ParseOption("--stripe-unit", arguments.stripe_unit, ParseStripeUnit, layout->stripe_unit));
   FAIRFS_RETURN_IF_ERROR(ParseOption("--servers", arguments.servers, ParseServers, layout->servers));
   layout->stripe_count = arguments.stripe_count.value_or(layout->stripe_count);
-  return AddPathToError(arguments.path, client.SetLayout(arguments.path, *layout));
+  FAIRFS_RETURN_IF_ERROR(CallOnPath(client, arguments.path,
+                                    SetLayoutPolicyRequest{.policy = std::move(*layout),
+                                                           .write_pool = arguments.write_pool,
+                                                           .capacity_pool = arguments.capacity_pool}));
+  return {};
 }
 
 Result<void> SetJob(Client& client, const JobArguments& arguments) {
@@ -100,16 +118,25 @@ Result<void> PrintJobs(Client& client) {
 
 void RegisterLayoutCommands(Command root) {
   const auto arguments = std::make_shared<LayoutArguments>();
+  const auto make_action = [arguments](auto* action) {
+    return [arguments, action](const GlobalOptions& options) -> Result<void> {
+      const auto client = AdminClient::Connect(options.config_path);
+      return client ? action(**client, *arguments) : ForwardError(client);
+    };
+  };
   const Command layout = root.AddSubcommand("layout", "Show or constrain the placement of data");
   layout.AddSubcommand("get", "Show the constraints of a file or directory")
       .AddRequiredOption("PATH", arguments->path, "The file or directory")
-      .SetAction(MakeClientAction([arguments](Client& client) { return PrintLayout(client, *arguments); }));
+      .SetAction(make_action(PrintLayout));
   layout.AddSubcommand("set", "Constrain a file's future segments or a directory's future entries")
       .AddRequiredOption("PATH", arguments->path, "The file or directory")
       .AddOption("--stripe-unit", arguments->stripe_unit, "A power of two from 64KiB to 1MiB; 0 is automatic")
       .AddOption("--stripe-count", arguments->stripe_count, "The number of replica groups; 0 is automatic")
       .AddOption("--servers", arguments->servers, "Server indexes such as 5,6,7, or all")
-      .SetAction(MakeClientAction([arguments](Client& client) { return SetLayout(client, *arguments); }));
+      .AddOption("--write-pool", arguments->write_pool, "The pool that takes new data, or auto")
+      .AddOption("--capacity-pool", arguments->capacity_pool,
+                 "The pool that takes migrated and spilled data, or auto")
+      .SetAction(make_action(SetLayout));
 }
 
 void RegisterJobCommands(Command root) {

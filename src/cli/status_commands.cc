@@ -1,6 +1,7 @@
 // fairfs status and df.
 #include <thread>
 
+#include "admin/pool_health.h"
 #include "admin/releases.h"
 #include "admin/sampler.h"
 #include "cli/commands.h"
@@ -43,6 +44,10 @@ void PrintSummary(const Json& sample) {
   const Json& age_s = sample["migration"]["backlog_age_s"];
   fmt::print("not encoded       {}{}\n", FormatSize(sample["migration"]["unencoded_bytes"]),
              age_s.is_null() ? "" : fmt::format(", waiting for up to {} s", age_s.dump()));
+  for (const Json& pool : sample["pools"]) {
+    if (sample["pools"].size() > 1)
+      fmt::print("{:<17} {}\n", "pool " + EscapeField(pool["name"]), FormatPoolSummary(pool));
+  }
   fmt::print("release           {}\n", EscapeText(FormatReleases(sample["releases"])));
 }
 
@@ -75,7 +80,9 @@ Result<void> ShowSpace(AdminClient& client, const StatusArguments& arguments) {
   FAIRFS_RETURN_IF_ERROR(status);
   const Json health = DescribeHealth(client.config(), status, {});
   if (arguments.is_json) {
-    fmt::print("{}\n", FormatJson({{"usage", health["usage"]}, {"disks", health["disks"]}}, 2));
+    fmt::print(
+        "{}\n",
+        FormatJson({{"usage", health["usage"]}, {"pools", health["pools"]}, {"disks", health["disks"]}}, 2));
     return {};
   }
   constexpr std::string_view kRow = "{:>5} {:>6} {:<8} {:>10} {:>10} {:>4}  {}\n";
@@ -90,7 +97,12 @@ Result<void> ShowSpace(AdminClient& client, const StatusArguments& arguments) {
   for (const Json& disk : health["disks"]) {
     if (disk["mode"] == "removed") continue;
     print_row(disk["id"].dump(), disk["server"].dump(),
-              disk["is_up"] ? disk["mode"].get<std::string>() : "down", disk, EscapeField(disk["path"]));
+              disk["is_up"] ? disk["mode"].get<std::string>() : "down", disk,
+              EscapeField(disk["path"]) +
+                  (health["pools"].size() > 1 ? " (" + EscapeField(disk["pool"]) + ")" : ""));
+  }
+  for (const Json& pool : health["pools"]) {
+    if (health["pools"].size() > 1) print_row("pool", "", "", pool, EscapeField(pool["name"]));
   }
   print_row("total", "", "", health["usage"], "(for files, which are stored twice)");
   return {};
@@ -110,7 +122,7 @@ void RegisterCommands(Command root) {
   add_command("status", "Say whether the cluster is healthy, and if not, why", ShowStatus)
       .AddOption("--wait", arguments->wait_s,
                  "Wait up to this many seconds until it is healthy and no data is moving");
-  add_command("df", "Show the space on each disk", ShowSpace);
+  add_command("df", "Show the space on each disk and in each pool", ShowSpace);
 }
 
 const CommandRegistrar kRegistrar(RegisterCommands);

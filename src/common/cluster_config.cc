@@ -226,8 +226,11 @@ std::string FormatStorageServer(const StorageServerConfig& server, const std::st
     if (!disk.pool.empty()) text += ", pool = " + QuoteTomlString(disk.pool);
     if (disk.model) {
       text += fmt::format(
-          ", model = {{ bandwidth_mib_s = {}, seek_ms = {}, flush_ms = {}, rotation_ms = {} }}",
-          disk.model->bandwidth_mib_s, disk.model->seek_ms, disk.model->flush_ms, disk.model->rotation_ms);
+          ", model = {{ bandwidth_mib_s = {}, seek_ms = {}, flush_ms = {}, rotation_ms = {}{} }}",
+          disk.model->bandwidth_mib_s, disk.model->seek_ms, disk.model->flush_ms, disk.model->rotation_ms,
+          disk.model->read_concurrency == 1
+              ? ""
+              : fmt::format(", read_concurrency = {}", disk.model->read_concurrency));
     }
     text += " },\n";
   }
@@ -317,6 +320,7 @@ DiskModelConfig ReadDiskModelConfig(const TomlTable& table, DiskModelConfig defa
   table.ReadNumber("seek_ms", model.seek_ms, 0, 1000);
   table.ReadNumber("flush_ms", model.flush_ms, 0, 1000);
   table.ReadNumber("rotation_ms", model.rotation_ms, 0, 1000);
+  table.ReadInteger("read_concurrency", model.read_concurrency, 1, 1024);
   return model;
 }
 

@@ -40,13 +40,14 @@ struct DiskModelConfig {
   double bandwidth_mib_s = 128;
   double seek_ms = 4.5;
   double flush_ms = 1;
-  double rotation_ms = 0;  // See DiskModel::rotation_time.
+  double rotation_ms = 0;         // See DiskModel::rotation_time.
+  uint32_t read_concurrency = 1;  // See DiskModel.
 
   bool operator==(const DiskModelConfig&) const = default;
 };
 
 inline constexpr DiskModelConfig kReferenceFlashModel{
-    .bandwidth_mib_s = 3000, .seek_ms = 0.02, .flush_ms = 0.02};
+    .bandwidth_mib_s = 3000, .seek_ms = 0.02, .flush_ms = 0.02, .read_concurrency = 64};
 
 struct DiskConfig {
   std::string path;        // A file or block device.

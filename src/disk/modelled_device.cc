@@ -7,7 +7,8 @@ namespace fairfs {
 
 DiskModel BuildDiskModel(const DiskModelConfig& config) {
   return {static_cast<uint64_t>(config.bandwidth_mib_s * kMiB), ConvertFromSeconds(config.seek_ms / 1000),
-          ConvertFromSeconds(config.flush_ms / 1000), ConvertFromSeconds(config.rotation_ms / 1000)};
+          ConvertFromSeconds(config.flush_ms / 1000), ConvertFromSeconds(config.rotation_ms / 1000),
+          config.read_concurrency};
 }
 
 Duration ModelledDevice::GetTransferTime(uint64_t length) const {
@@ -72,7 +73,29 @@ void ModelledDevice::CompleteDueOperations() {
   }
 }
 
+void ModelledDevice::ReadConcurrently(uint64_t offset, uint64_t length, Callback<Buffer> done) {
+  const TimePoint now = executor_.GetTime();
+  read_end_times_.resize(model_.read_concurrency, now);
+  const auto transfer_time = std::chrono::duration_cast<Duration>(GetTransferTime(length) * slow_factor_);
+  const TimePoint ready_time = std::max(now, read_end_times_.front()) +
+                               std::chrono::duration_cast<Duration>(model_.seek_time * slow_factor_);
+  const TimePoint end_time = std::max(ready_time, read_end_times_.back()) + transfer_time;
+  read_end_times_.pop_front();
+  read_end_times_.push_back(end_time);
+  busy_time_ += transfer_time;
+  idle_time_ = std::max(idle_time_, now) + transfer_time;
+  device_->Read(offset, length,
+                lifetime_.Guard([this, end_time, done = std::move(done)](Result<Buffer> data) mutable {
+                  if (end_time <= executor_.GetTime()) return done(std::move(data));
+                  executor_.ScheduleAt(
+                      end_time, lifetime_.Guard([data = std::move(data), done = std::move(done)]() mutable {
+                        done(std::move(data));
+                      }));
+                }));
+}
+
 void ModelledDevice::Read(uint64_t offset, uint64_t length, Callback<Buffer> done) {
+  if (model_.read_concurrency > 1) return ReadConcurrently(offset, length, std::move(done));
   device_->Read(offset, length, QueueOperation(MoveHead(offset, length), std::move(done)));
 }
 

@@ -21,6 +21,9 @@ struct DiskModel {
   // If nonzero, `seek_time` is the arm's mean time between two random addresses. A seek then grows with the
   // square root of its distance, and also waits for its sector to come round.
   Duration rotation_time{};
+  // Above 1, this many reads wait for their `seek_time` at once, as on flash. They pass queued writes and
+  // flushes, and share the bandwidth with them.
+  uint32_t read_concurrency = 1;
 };
 
 DiskModel BuildDiskModel(const DiskModelConfig& config);
@@ -62,6 +65,7 @@ class ModelledDevice final : public BlockDevice {
   template <typename T>
   Callback<T> QueueOperation(Duration cost, Callback<T> done);
   void CompleteDueOperations();
+  void ReadConcurrently(uint64_t offset, uint64_t length, Callback<Buffer> done);
 
   Executor& executor_;
   std::shared_ptr<BlockDevice> device_;
@@ -72,6 +76,7 @@ class ModelledDevice final : public BlockDevice {
   Duration busy_time_{};
   uint64_t seek_count_ = 0;
   std::deque<Operation> operations_;
+  std::deque<TimePoint> read_end_times_;  // Of the last `read_concurrency` concurrent reads, in order.
   bool is_timer_pending_ = false;
   Lifetime lifetime_;
 };

@@ -47,6 +47,17 @@ TEST_F(ModelledDeviceTest, StreamsAtReferenceBandwidth) {
   EXPECT_NEAR(TimeAccesses(device_, DiskOperation::kWrite, 0, 256 * kKiB, 64, 256 * kKiB), 125, 0.01);
 }
 
+TEST_F(ModelledDeviceTest, FlashServesReadsConcurrentlyAndSharesItsBandwidth) {
+  ModelledDevice flash(executor_, memory_,
+                       {1000 * kMiB, /*seek_time=*/1ms, 1ms, 0ms, /*read_concurrency=*/8});
+  EXPECT_NEAR(TimeAccesses(flash, DiskOperation::kRead, kGiB, 4 * kKiB, 8, kGiB), 1, 0.05);
+  EXPECT_NEAR(TimeAccesses(flash, DiskOperation::kRead, kGiB, 4 * kKiB, 32, kGiB), 4, 0.05);
+  EXPECT_NEAR(TimeAccesses(flash, DiskOperation::kRead, kGiB, kMiB, 32, kGiB), 33, 0.05);
+  flash.Write(0, Buffer::CopyFrom(std::string(10 * kMiB, '\0')), [](const Result<void>&) {});
+  EXPECT_NEAR(TimeAccesses(flash, DiskOperation::kRead, kGiB, kMiB), 2, 0.05);
+  EXPECT_NEAR(TimeAccesses(flash, DiskOperation::kFlush, 0, 0), 10, 0.05);
+}
+
 TEST_F(ModelledDeviceTest, RotatingDiskAddsHalfARotationToASeekThatGrowsWithDistance) {
   ModelledDevice device(executor_, memory_, {.seek_time = 6ms, .rotation_time = 8ms});
   const auto get_mean_time = [&](uint64_t range) {

@@ -275,12 +275,25 @@ Result<LayoutPolicy> Execute(Operation& operation, const GetLayoutPolicyRequest&
   return std::move(inode->policy);
 }
 
+Result<PoolChoices> Execute(Operation& operation, const GetPoolPolicyRequest& request) {
+  const Result<Inode> inode = ResolveInode(operation, request.path, /*follow_symlink=*/true);
+  if (!inode) return ForwardError(inode);
+  const ClusterMap& map = operation.cluster.map();
+  const PoolPolicy& pools = inode->pools;
+  return PoolChoices{{std::string(GetPoolName(map, GetWritePool(map, pools))), !pools.write_pool},
+                     {std::string(GetPoolName(map, GetCapacityPool(map, pools))), !pools.capacity_pool}};
+}
+
 Result<EmptyReply> Execute(Operation& operation, const SetLayoutPolicyRequest& request) {
   FAIRFS_RETURN_IF_ERROR(operation.cluster.ValidatePolicy(request.policy));
   Result<Inode> inode = ResolveInode(operation, request.path, /*follow_symlink=*/true);
   if (!inode) return ForwardError(inode);
   FAIRFS_RETURN_IF_ERROR(CheckOwner(operation.credentials(), *inode));
   inode->policy = request.policy;
+  FAIRFS_RETURN_IF_ERROR(
+      ParsePoolChoice(operation.cluster.map(), request.write_pool, inode->pools.write_pool));
+  FAIRFS_RETURN_IF_ERROR(
+      ParsePoolChoice(operation.cluster.map(), request.capacity_pool, inode->pools.capacity_pool));
   inode->attributes.change_time = operation.transaction.time();
   StoreInode(operation.transaction, *inode);
   return EmptyReply();

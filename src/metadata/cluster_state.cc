@@ -97,10 +97,10 @@ void ClusterState::RunController() {
   for (const DiskInfo& disk : map_.disks) {
     if (const DiskReport* report = controller_.FindReport(disk)) {
       disk_statuses_[disk.id.value] = {report->free_bytes, report->load, !controller_.HasRecentReport(disk),
-                                       report->remainder_bytes};
+                                       report->remainder_bytes, report->spilling_jobs};
     }
   }
-  placer_.RefreshPlans(state_.executor().GetTime());
+  placer_.HandleStatusChange(state_.executor().GetTime());
 }
 
 void ClusterState::SubmitChanges(ClusterMapUpdate changes) {
@@ -271,14 +271,14 @@ Result<std::vector<StripeTarget>> ClusterState::ChooseFirstTarget(JobId job, con
   const uint64_t seed = inode.attributes.inode;
   if (++recent_file_count_ <= kMinBurstFileCount)
     return ChooseTargets(job, LayoutPolicy(), inode.pools, 0, seed, kFirstSegmentSize);
-  auto burst = burst_placements_.find(inode.pools);
+  const std::pair key(inode.pools, GetPlacementJob(job));
+  auto burst = burst_placements_.find(key);
   if (burst == burst_placements_.end()) {
     Result<std::vector<StripeTarget>> targets =
         ChooseTargets(job, LayoutPolicy(), inode.pools, 1, seed, default_segment_size_);
     if (!targets) return targets;
     burst = burst_placements_
-                .emplace(inode.pools,
-                         SegmentLayout{.stripe_unit = kMinStripeUnit, .targets = std::move(*targets)})
+                .emplace(key, SegmentLayout{.stripe_unit = kMinStripeUnit, .targets = std::move(*targets)})
                 .first;
   }
   return std::vector<StripeTarget>{{burst->second.GetGroup(seed * kMinStripeUnit)}};
@@ -390,6 +390,7 @@ std::vector<DiskHealth> ClusterState::GetDiskHealth() const {
       continue;
     health.load = report->load;
     health.failure = report->failure;
+    health.spilling_jobs = report->spilling_jobs;
     health.is_retired = report->is_retired;
     health.heartbeat_age = state_.executor().GetTime() - contact->second.time;
     health.job_table_version = contact->second.job_table_version;

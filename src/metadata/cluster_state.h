@@ -45,6 +45,8 @@ class ClusterState {
   std::span<const PlacementDisk> disk_statuses() const { return disk_statuses_; }
   // Tells the load planner that the writes of `job` can be placed under `policy`.
   void RecordWriter(JobId job, const LayoutPolicy& policy);
+  // Returns `job` if it needs placements of its own, and otherwise the id under which jobs share theirs.
+  JobId GetPlacementJob(JobId job) const { return placer_.IsSpilling(job) ? job : JobId(); }
   // Ignores the stripe count of `policy`.
   Result<DesiredPlacement> ComputeDesiredPlacement(JobId job, const LayoutPolicy& policy,
                                                    const PoolPolicy& pools, FileId file);
@@ -91,7 +93,7 @@ class ClusterState {
   // Placement takes time in proportion to the disks, so a burst of new files shares one wide placement until
   // the controller runs again.
   size_t recent_file_count_ = 0;
-  std::map<PoolPolicy, StripeMap> burst_placements_;
+  std::map<std::pair<PoolPolicy, JobId>, StripeMap> burst_placements_;  // See GetPlacementJob.
   Lifetime lifetime_;
 };
 

@@ -45,7 +45,7 @@ const Leader::Route* Leader::FindRoute(MessageType type) {
       GetClusterStatusRequest, SetDiskModeRequest, ChangeGroupRequest, AttachGroupsRequest, AdoptDiskRequest,
       SetQuotaRequest, ListQuotasRequest, RemoveQuotaRequest, GetPathUsageRequest, RecordAccessRequest,
       FindDataRangesRequest, PreviewScanRequest, ApplyScanRequest, JobActivityRequest, ListLocksRequest,
-      SetPoolCodeRequest, AcceptChunkLossRequest>();
+      SetPoolCodeRequest, AcceptChunkLossRequest, GetPoolPolicyRequest>();
   const auto route = routes.find(type);
   return route == routes.end() ? nullptr : &route->second;
 }

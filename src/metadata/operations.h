@@ -24,6 +24,7 @@ Result<EmptyReply> Execute(Operation& operation, const SetExtendedAttributeReque
 Result<ExtendedAttributeNames> Execute(Operation& operation, const ListExtendedAttributesRequest& request);
 Result<LayoutPolicy> Execute(Operation& operation, const GetLayoutPolicyRequest& request);
 Result<EmptyReply> Execute(Operation& operation, const SetLayoutPolicyRequest& request);
+Result<PoolChoices> Execute(Operation& operation, const GetPoolPolicyRequest& request);
 Result<EmptyReply> Execute(Operation& operation, const RecordAccessRequest& request);
 // Clears the set-user-id bit, and the set-group-id bit if the file is group-executable or the caller could
 // not have set it.

@@ -1,6 +1,14 @@
 #include "metadata/pool_placer.h"
 
+#include <algorithm>
+
 namespace fairfs {
+namespace {
+
+// With fewer, a wide job would be slower on the last drives than on hard disks, and soon move again.
+constexpr size_t kMaxDrivesPerUsableDrive = 4;
+
+}  // namespace
 
 LoadPlanner& PoolPlacer::GetPlanner(PoolId pool) {
   while (planners_.size() <= pool.value)
@@ -8,7 +16,11 @@ LoadPlanner& PoolPlacer::GetPlanner(PoolId pool) {
   return planners_[pool.value];
 }
 
-void PoolPlacer::RefreshPlans(TimePoint now) {
+void PoolPlacer::HandleStatusChange(TimePoint now) {
+  spilling_jobs_.clear();
+  for (const PlacementDisk& status : statuses_)
+    spilling_jobs_.insert(status.spilling_jobs.begin(), status.spilling_jobs.end());
+  // An allocation does not wait for a planner's thread, so the first one after a pause needs a recent plan.
   if (!is_load_aware_ || !has_planner_thread_) return;
   for (const PoolId pool : ListUsedPools(map_)) GetPlanner(pool).GetPreferences(map_, statuses_, now);
 }
@@ -18,24 +30,37 @@ void PoolPlacer::RecordWriter(JobId job, const LayoutPolicy& policy, TimePoint n
   for (const PoolId pool : ListUsedPools(map_)) GetPlanner(pool).RecordAllocation(job, policy, now);
 }
 
+bool PoolPlacer::IsSpilling(JobId job) const { return spilling_jobs_.contains(job); }
+
+bool PoolPlacer::HasEnoughDrives(PoolId pool, JobId job) const {
+  size_t active_count = 0;
+  size_t usable_count = 0;
+  for (const DiskInfo& disk : map_.disks) {
+    if (disk.pool != pool || disk.mode != DiskMode::kActive) continue;
+    ++active_count;
+    usable_count +=
+        disk.is_up && (disk.id.value >= statuses_.size() || !statuses_[disk.id.value].IsFullFor(job));
+  }
+  return usable_count * kMaxDrivesPerUsableDrive >= active_count;
+}
+
 Result<std::vector<WeightedPair>> PoolPlacer::PlaceInPools(PlaceFunction& place, PlacementRequest request,
                                                            const PoolPolicy& pools, TimePoint now) {
-  const auto place_in_pool = [&](PoolId pool) {
-    request.pools = {pool};
-    if (is_load_aware_) request.disk_preferences = GetPlanner(pool).GetPreferences(map_, statuses_, now);
-    return place(map_, statuses_, request);
-  };
-  const PoolId write_pool = GetWritePool(map_, pools);
-  Result<std::vector<WeightedPair>> pairs = place_in_pool(write_pool);
-  if (pairs) return pairs;
-  const PoolId capacity_pool = GetCapacityPool(map_, pools);
-  if (capacity_pool != write_pool) {
-    pairs = place_in_pool(capacity_pool);
-    if (pairs) return pairs;
+  // The default comes last, because a policy may name pools that have been drained since.
+  std::vector<PoolId> candidates;
+  for (const PoolId pool : {GetWritePool(map_, pools), GetCapacityPool(map_, pools), GetCapacityPool(map_)}) {
+    if (std::ranges::count(candidates, pool) == 0) candidates.push_back(pool);
   }
-  // A policy may name pools that have been drained since.
-  request.pools = {write_pool, capacity_pool, GetCapacityPool(map_)};
-  if (std::ranges::count(request.pools, write_pool) == std::ssize(request.pools)) return pairs;
+  for (const PoolId pool : candidates) {
+    if (pool != candidates.back() && IsFlashPool(map_, pool) && !HasEnoughDrives(pool, request.job)) continue;
+    request.pools = {pool};
+    request.ignores_shares = candidates.size() == 1;
+    if (is_load_aware_) request.disk_preferences = GetPlanner(pool).GetPreferences(map_, statuses_, now);
+    Result<std::vector<WeightedPair>> pairs = place(map_, statuses_, request);
+    if (pairs || candidates.size() == 1) return pairs;
+  }
+  request.pools = std::move(candidates);
+  request.ignores_shares = true;
   request.disk_preferences = {};
   return place(map_, statuses_, request);
 }

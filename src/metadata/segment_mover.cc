@@ -143,6 +143,20 @@ std::optional<MovePlan> SegmentMover::PlanSegmentMove(const MoveProblem& problem
 Result<void> SegmentMover::MoveRefusedWrite(JobId job, const Inode& inode, const SegmentLayout& layout,
                                             uint64_t offset) {
   const GroupId group = StripeMap(layout).GetGroup(offset);
+  const Result<void> started = StartMoveForSpace(job, inode, layout, offset, group);
+  const std::span<const PlacementDisk> statuses = cluster_.disk_statuses();
+  const auto has_spare_flash = [&](const GroupMember& member) {
+    return member.disk.value < statuses.size() && !statuses[member.disk.value].IsFull();
+  };
+  // A drive that refuses only for the job's share takes the write if no move follows.
+  const GroupInfo& info = cluster_.map().groups[group.value];
+  return IsFlashPool(cluster_.map(), info.pool) && std::ranges::all_of(info.members, has_spare_flash)
+             ? Result<void>()
+             : started;
+}
+
+Result<void> SegmentMover::StartMoveForSpace(JobId job, const Inode& inode, const SegmentLayout& layout,
+                                             uint64_t offset, GroupId group) {
   const auto last_seal = std::ranges::find_if(
       layout.moves.rbegin(), layout.moves.rend(),
       [&](const LayoutMove& move) { return std::ranges::binary_search(move.sealed_groups, group); });
@@ -154,14 +168,15 @@ Result<void> SegmentMover::MoveRefusedWrite(JobId job, const Inode& inode, const
   const std::span<const PlacementDisk> statuses = cluster_.disk_statuses();
   const std::vector<GroupMember>& members = cluster_.map().groups[group.value].members;
   const auto full_member = std::ranges::find_if(members, [&](const GroupMember& member) {
-    return member.disk.value < statuses.size() && statuses[member.disk.value].IsFull();
+    return member.disk.value < statuses.size() && statuses[member.disk.value].IsFullFor(job);
   });
   if (full_member == members.end()) return {};
-  if (const auto& cached = GetDesiredPlacement(inode.policy, inode.pools);
+  const JobId placement_job = cluster_.GetPlacementJob(job);
+  if (const auto& cached = GetDesiredPlacement(inode.policy, inode.pools, placement_job);
       cached && cached->GetShare(full_member->disk) > 0) {
     desired_placements_.clear();  // They predate that report.
   }
-  const Result<DesiredPlacement>& desired = GetDesiredPlacement(inode.policy, inode.pools);
+  const Result<DesiredPlacement>& desired = GetDesiredPlacement(inode.policy, inode.pools, placement_job);
   if (!desired) return ForwardError(desired);
   MoveProblem problem = BuildProblem(job, inode, layout, *desired);
   std::optional<MovePlan> plan = is_kept ? std::nullopt : PlanSegmentMove(problem, inode, layout);
@@ -190,11 +205,13 @@ std::vector<DiskId> SegmentMover::ChooseDisksToPoll() {
       written_disks.push_back(disk.id);
   }
   if (written_disks.empty()) return {};
-  const Result<DesiredPlacement>& desired = GetDesiredPlacement({}, {});
-  if (!desired) return {};
-
   std::vector<bool> has_low_share(map.disks.size());
-  for (const DiskId disk : written_disks) has_low_share[disk.value] = HasLowShare(*desired, disk);
+  for (const DiskId disk : written_disks) {
+    const Result<DesiredPlacement>& desired =
+        GetDesiredPlacement({}, {.write_pool = map.disks[disk.value].pool});
+    if (!desired) return {};
+    has_low_share[disk.value] = HasLowShare(*desired, disk);
+  }
   // Only primaries see the writes that admission control defers.
   std::vector<bool> is_primary(map.disks.size());
   std::vector<bool> is_suspect(map.disks.size());
@@ -207,9 +224,12 @@ std::vector<DiskId> SegmentMover::ChooseDisksToPoll() {
   }
   std::vector<DiskId> suspect_primaries;
   std::vector<DiskId> other_primaries;
+  std::vector<DiskId> spill_primaries;  // Their segments may be able to return to the write pool.
+  const PoolId write_pool = GetWritePool(map);
   for (const DiskId disk : written_disks) {
-    if (is_primary[disk.value])
-      (is_suspect[disk.value] ? suspect_primaries : other_primaries).push_back(disk);
+    if (!is_primary[disk.value]) continue;
+    (is_suspect[disk.value] ? suspect_primaries : other_primaries).push_back(disk);
+    if (map.disks[disk.value].pool != write_pool) spill_primaries.push_back(disk);
   }
   std::minstd_rand random(MixBits(++poll_count_));
   std::vector<DiskId> disks;
@@ -219,6 +239,7 @@ std::vector<DiskId> SegmentMover::ChooseDisksToPoll() {
                              : poll_count_ % kPollsPerRandomDisk == 0 ? 1
                                                                       : 0;
   std::ranges::sample(other_primaries, std::back_inserter(disks), other_count, random);
+  std::ranges::sample(spill_primaries, std::back_inserter(disks), 1, random);
   return disks;
 }
 
@@ -283,7 +304,8 @@ void SegmentMover::ReviewSegment(const GrowingObject& growing) {
   const std::optional<SegmentLayout> layout = LoadMovableSegment(transaction, inode, key.second);
   if (!layout || inode->writer_count == 0) return;
   state.next_time += layout->targets.size() * kReviewIntervalPerGroup;
-  const Result<DesiredPlacement>& desired = GetDesiredPlacement(inode->policy, inode->pools);
+  const Result<DesiredPlacement>& desired =
+      GetDesiredPlacement(inode->policy, inode->pools, cluster_.GetPlacementJob(growing.job));
   if (!desired) return;
   const MoveProblem problem = BuildProblem(growing.job, *inode, *layout, *desired);
   if (IsNearlyComplete(growing, *inode, *layout, problem.group_shares)) return ChargeReview(*layout);

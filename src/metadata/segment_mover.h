@@ -62,6 +62,10 @@ class SegmentMover {
   std::optional<MovePlan> PlanSegmentMove(const MoveProblem& problem, const Inode& inode,
                                           const SegmentLayout& layout);
 
+  // `group` holds `offset`.
+  Result<void> StartMoveForSpace(JobId job, const Inode& inode, const SegmentLayout& layout, uint64_t offset,
+                                 GroupId group);
+
   // True while reviews find overloads. Otherwise only a sample of the growing segments is reviewed.
   bool IsSearching() const { return executor_.GetTime() < search_end_time_; }
   std::vector<DiskId> ChooseDisksToPoll();

@@ -88,6 +88,7 @@ struct DiskHealth {
   std::optional<Duration> heartbeat_age;  // Absent if this leader has had no report.
   uint64_t job_table_version = 0;         // The version that the disk's shard has.
   bool is_retired = false;                // See DiskReport.
+  std::vector<JobId> spilling_jobs;       // The same.
 };
 
 struct MetadataServerStatus {

@@ -77,6 +77,7 @@ struct DiskReport {
   std::string pool;                      // From the cluster file. If empty, the leader chooses.
   bool is_flash = false;
   ChunkReport chunks;
+  std::vector<JobId> spilling_jobs;  // Sorted. See FlashShares.
 };
 
 struct HeartbeatReply {

@@ -191,6 +191,26 @@ struct SetLayoutPolicyRequest {
   RequestContext context;
   PathReference path;
   LayoutPolicy policy;
+  // Names of pools, or kDefaultPoolKeyword. An absent one stays as it is.
+  std::optional<std::string> write_pool;
+  std::optional<std::string> capacity_pool;
+};
+
+struct PoolChoice {
+  std::string name;
+  bool is_default = false;  // The policy names no pool, so the choice follows the cluster's disks.
+};
+
+struct PoolChoices {
+  PoolChoice write_pool;
+  PoolChoice capacity_pool;
+};
+
+struct GetPoolPolicyRequest {
+  FAIRFS_METADATA_REQUEST(610, PoolChoices, false, kNamespace);
+
+  RequestContext context;
+  PathReference path;
 };
 
 }  // namespace fairfs

@@ -66,6 +66,19 @@ Result<PoolId> FindPoolByName(const ClusterMap& map, std::string_view name) {
                    EscapeText(name.substr(0, 2 * kMaxPoolNameLength)), fmt::join(names, ", "));
 }
 
+Result<void> ParsePoolChoice(const ClusterMap& map, const std::optional<std::string>& name,
+                             std::optional<PoolId>& pool) {
+  if (!name) return {};
+  if (absl::AsciiStrToLower(*name) == kDefaultPoolKeyword) {
+    pool.reset();
+    return {};
+  }
+  const Result<PoolId> found = FindPoolByName(map, *name);
+  if (!found) return ForwardError(found);
+  pool = *found;
+  return {};
+}
+
 PoolId ChooseDefaultPool(std::span<const DiskInfo> disks, bool is_flash, std::vector<PoolInfo>& pools) {
   FindOrAddPool(kCapacityPoolName, pools);
   UpdatePoolKinds(disks, pools);

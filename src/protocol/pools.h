@@ -33,6 +33,9 @@ std::vector<PoolId> ListUsedPools(const ClusterMap& map);
 std::string_view GetPoolName(const ClusterMap& map, PoolId pool);
 // Ignores letter case. Fails with kInvalidArgument, and lists the names, unless the pool has a disk.
 Result<PoolId> FindPoolByName(const ClusterMap& map, std::string_view name);
+// Sets a field of a PoolPolicy from a pool's name or kDefaultPoolKeyword. Does nothing without `name`.
+Result<void> ParsePoolChoice(const ClusterMap& map, const std::optional<std::string>& name,
+                             std::optional<PoolId>& pool);
 
 // Returns the pool of a disk that registers for the first time and whose cluster file names none: the first
 // pool of its kind, so that a cluster with one kind of disk has one pool. Appends to `pools` if necessary.

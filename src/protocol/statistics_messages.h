@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "protocol/code_set_table.h"
 #include "rpc/typed_rpc.h"
 
 namespace fairfs {
@@ -36,7 +37,7 @@ struct JobTotals {
   LatencyHistogram latencies{};
 };
 
-// Cluster-wide, averaged over about a second.
+// Over the disks of one pool, averaged over about a second.
 struct JobStatistics {
   static constexpr size_t kRequiredFieldCount = 8;
 
@@ -49,6 +50,7 @@ struct JobStatistics {
   uint32_t disk_count = 0;
   double cost_per_s = 0;
   double limit_bytes_per_s = 0;  // 0 is unlimited.
+  PoolId pool;
 };
 
 struct SlotStatistics {

@@ -7,6 +7,7 @@
 
 #include "common/executor.h"
 #include "protocol/cluster_map.h"
+#include "replication/flash_shares.h"
 #include "replication/growth_tracker.h"
 #include "replication/lost_page.h"
 #include "replication/peer_messages.h"
@@ -39,6 +40,7 @@ struct DiskContext {
   // For each group and epoch, the lowest sequence that may have been in progress when the epoch ended; see
   // UncommittedCopier.
   std::map<GroupId, std::map<Epoch, uint64_t>> first_uncommitted_sequences;
+  FlashShares flash_shares;
 
   Store& GetStore() const { return storage.GetStore(); }
   // Returns true if this disk's copy of `object` can replace the lost pieces that have `version`.
@@ -50,6 +52,12 @@ struct DiskContext {
   }
   void RecordUnansweredRequest(DiskId peer) { padding_end_times[peer] = executor.GetTime() + 1min; }
   uint64_t GetFreeBytes() const { return space.AdjustUsage(GetStore().GetUsage()).free_bytes; }
+  PoolId GetPool() const { return map.disks[disk.value].pool; }
+  // For each client write that this disk stores.
+  void ChargeSpace(JobId job, uint64_t byte_count) {
+    if (flash_shares.RecordWrite(job, byte_count, executor.GetTime()))
+      flash_shares.Update(GetStore().GetUsage(), executor.GetTime());
+  }
   Result<ReserveSpaceReply> ReserveSpace(const ReserveSpaceRequest& request) {
     return space.ReserveSpace(request, GetStore().GetUsage());
   }

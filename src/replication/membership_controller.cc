@@ -9,6 +9,7 @@
 #include "erasure/set_health.h"
 #include "protocol/pools.h"
 #include "replication/attachment.h"
+#include "replication/demotion.h"
 #include "replication/group_recovery.h"
 #include "replication/rebalancer.h"
 #include "replication/repair_placement.h"
@@ -23,6 +24,7 @@ constexpr size_t kMaxMemberCount = 2 * kReplicaCount;  // Both replicas may be m
 constexpr Duration kBackfillDeferralTime = 15s;
 // Lets the reports show one choice of a disk before it is revised.
 constexpr Duration kMinChoiceInterval = 1s;
+constexpr Duration kFlashCheckInterval = 1s;
 // The map records each disk's log sequence this often, so that a later leader recognizes an older image.
 // Every shard fetches each change, so a larger cluster records less often.
 constexpr Duration kMinSequenceRecordInterval = 5s;
@@ -53,13 +55,14 @@ bool ContainsEpoch(const std::vector<GroupEpoch>& entries, const GroupInfo& grou
 // | A member has no space for an overwrite                  | The group moves to a disk that has space     |
 // | One of these, and no flash drive can take a flash group | It moves to the capacity pool                |
 // | A member is full, and no disk can take the group        | Another group leaves that member's disk      |
+// | A flash drive is nearly full                            | Its oldest group moves to the capacity pool  |
 // | Two members that can stay are synced                    | Any others are removed                       |
 class MapPlanner {
  public:
   MapPlanner(const ClusterMap& map, DiskMonitor& monitor, std::map<GroupId, RepairTimes>& repair_times)
       : map_(map), monitor_(monitor), repair_times_(repair_times), disks_(map.disks), pools_(map.pools) {}
 
-  ClusterMapUpdate Plan(bool records_sequences, uint64_t& settled_version) {
+  ClusterMapUpdate Plan(bool records_sequences, bool checks_flash, uint64_t& settled_version) {
     for (const DiskMonitor::Registration& registration : monitor_.TakeRegistrations())
       RegisterDisk(registration);
     for (DiskInfo& disk : disks_) {
@@ -77,6 +80,7 @@ class MapPlanner {
       if (changed) update.groups.push_back(std::move(*changed));
     }
     if (update.groups.empty() && !full_disks_.empty()) update.groups = PlanEvictions();
+    if (update.groups.empty() && checks_flash) update.groups = PlanDemotions();
     if (is_map_settled) settled_version = map_.version;
     for (const DiskId id : changed_disks_) update.disks.push_back(disks_[id.value]);
     return update;
@@ -297,28 +301,35 @@ class MapPlanner {
     if (!leaving) return std::nullopt;
     std::optional<GroupInfo> next = PlanMoveFromDisk(group, *leaving);
     const bool is_full = leaving == FindFullMember(group);
-    if (!next && (is_full || disks_[leaving->value].pool != group.pool)) next = PlanDemotion(group);
+    if (!next && (is_full || disks_[leaving->value].pool != group.pool)) next = PlanGroupDemotion(group);
     if (!next && is_full) full_disks_.insert(*leaving);
     return next;
   }
 
-  // Moves each copy of a settled flash group that is not in the capacity pool there.
-  std::optional<GroupInfo> PlanDemotion(const GroupInfo& group) {
-    GroupInfo next = group;
-    next.pool = GetCapacityPool(map_);
-    if (!IsFlashPool(map_, group.pool) || IsFlashPool(map_, next.pool)) return std::nullopt;
-    std::vector<GroupMember> kept = group.members;
-    std::erase_if(kept, [&](const GroupMember& member) { return GetDisk(member).pool != next.pool; });
-    for (const GroupMember& member : group.members) {
-      if (GetDisk(member).pool == next.pool) continue;
-      const std::optional<DiskId> target = GetPlacement().ChooseAllowedTarget(UnpinIfDrained(next), kept);
-      if (!target) return std::nullopt;
-      StartMove(next, member.disk, disks_[target->value]);
-      kept.push_back(next.members.back());
+  std::optional<GroupInfo> PlanGroupDemotion(const GroupInfo& group) {
+    return PlanDemotion(map_, disks_, GetPlacement(), group, UnpinIfDrained(group));
+  }
+
+  // Demotes the oldest group of each flash drive that needs it.
+  std::vector<GroupInfo> PlanDemotions() {
+    std::set<DiskId> crowded_disks;
+    for (const DiskInfo& disk : disks_) {
+      if (NeedsDemotion(map_, monitor_, disk)) crowded_disks.insert(disk.id);
     }
-    next.epoch.value = group.epoch.value + 1;
-    spdlog::info("group {} moves to pool {}", group.id, GetPoolName(map_, next.pool));
-    return next;
+    const auto is_crowded = [&](const GroupMember& member) { return crowded_disks.contains(member.disk); };
+    std::vector<GroupInfo> moves;
+    for (const GroupInfo& group : map_.groups) {
+      if (crowded_disks.empty()) break;
+      if (std::ranges::none_of(group.members, is_crowded) || !IsSettled(group) ||
+          monitor_.GetStoredGroup(GetDisk(group.members.front()), group.id).byte_count == 0) {
+        continue;
+      }
+      if (std::optional<GroupInfo> next = PlanGroupDemotion(group)) {
+        moves.push_back(std::move(*next));
+        for (const GroupMember& member : group.members) crowded_disks.erase(member.disk);
+      }
+    }
+    return moves;
   }
 
   std::optional<GroupInfo> PlanMoveFromDisk(const GroupInfo& group, DiskId leaving) {
@@ -640,8 +651,10 @@ ClusterMapUpdate MembershipController::PlanChanges(const ClusterMap& map, TimePo
       std::max<Duration>(kMinSequenceRecordInterval, map.disks.size() * kSequenceRecordTimePerDisk);
   const bool records_sequences = now >= sequence_record_time_ + record_interval;
   if (records_sequences) sequence_record_time_ = now;
+  const bool checks_flash = now >= flash_check_time_ + kFlashCheckInterval;
+  if (checks_flash) flash_check_time_ = now;
   ClusterMapUpdate update =
-      MapPlanner(map, monitor_, repair_times_).Plan(records_sequences, settled_version_);
+      MapPlanner(map, monitor_, repair_times_).Plan(records_sequences, checks_flash, settled_version_);
   if (update.empty()) update.groups = rebalancer_.PlanChanges(map, monitor_);
   slow_disks_.PlanChanges(
       map, [this](const DiskInfo& disk) { return monitor_.FindReport(disk); }, now, update);

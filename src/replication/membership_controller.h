@@ -45,6 +45,7 @@ class MembershipController {
   DiskMonitor monitor_;
   SlowDiskDetector slow_disks_;
   TimePoint sequence_record_time_;
+  TimePoint flash_check_time_;
   std::map<GroupId, RepairTimes> repair_times_;
   uint64_t settled_version_ = 0;  // Every group was settled in this version of the map.
   BackgroundRebalancer rebalancer_;

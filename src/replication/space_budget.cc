@@ -9,6 +9,8 @@ constexpr Duration kReserveTimeout = 500ms;
 constexpr uint64_t kUnknownSize = UINT64_MAX;
 // The time in which the leader starts to move a group off a full disk, if another has the space.
 constexpr Duration kMoveStartTimeout = 2s;
+// Hard disks can normally take a flash group, so its writes also wait for an election or a repair.
+constexpr Duration kDemotionStartTimeout = 30s;
 constexpr Duration kMaxRefusalInterval = 1min;
 
 bool HasLeavingGroup(const ClusterMap& map, DiskId disk) {
@@ -36,7 +38,8 @@ bool RequestGroupMove(GroupContext& group, DiskId member) {
   }
   refusals.last_time = now;
   refusals.groups = std::move(groups);
-  return now - refusals.first_time < kMoveStartTimeout;
+  return now - refusals.first_time <
+         (CanSpill(group.disk.map, group.info.pool) ? kDemotionStartTimeout : kMoveStartTimeout);
 }
 
 }  // namespace

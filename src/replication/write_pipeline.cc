@@ -166,6 +166,10 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
     is_window_copied = copier_->CheckWholeWindow(object, request.offset);
     if (!is_window_copied) return done(ForwardError(is_window_copied));
   }
+  if (!status.version && MustSpill(request)) {
+    return done(MakeError(ErrorCode::kNoSpace, "job {} has used up its share of flash drive {}",
+                          request.tag.job, group_->disk.disk));
+  }
   const uint64_t remainder_bytes = status.version ? 0 : ComputeNewRemainder(request, payload.size());
   if (const uint64_t budget_bytes = ComputeReservedSize(payload) + remainder_bytes;
       !status.version && !space_->HasBudget(budget_bytes)) {
@@ -185,6 +189,7 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
     space_->RecordUnitWrite({object, GetUnitRange(request).begin}, payload.size(), remainder_bytes);
   next_sequence_ = std::max(next_sequence_, group_->disk.run_clock.sequence());
   group_->disk.run_clock.RecordPrimaryWrite(payload.size());
+  group_->disk.ChargeSpace(request.tag.job, payload.size());
   // A retry is written again with its first version: that changes nothing on a member that has it, and
   // puts it on a member that has joined since.
   const Version version = status.version.value_or(Version{group_->info.epoch, next_sequence_});
@@ -421,6 +426,16 @@ uint64_t WritePipeline::ComputeNewRemainder(const WriteRequest& request, uint64_
     return 0;
   }
   return request.target.stripe_unit - size;
+}
+
+bool WritePipeline::MustSpill(const WriteRequest& request) const {
+  DiskContext& disk = group_->disk;
+  const ObjectId& object = request.target.object;
+  if (!disk.flash_shares.IsSpilling(request.tag.job) || MayHoldData(object, GetUnitRange(request)))
+    return false;
+  const std::optional<ObjectSummary> summary = disk.GetStore().FindObject(object);
+  return disk.flash_shares.ShouldRefuse(request.tag.job, object, summary ? summary->generation : 0,
+                                        disk.executor.GetTime());
 }
 
 void WritePipeline::WriteWhenReserved(WriteRequest request, Buffer payload, uint64_t budget_bytes,

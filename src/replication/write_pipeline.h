@@ -121,6 +121,8 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   // Returns the bytes that a write of `size` bytes leaves unwritten in its stripe unit, or zero if it is not
   // the unit's first or the unit is unlikely to be completed.
   uint64_t ComputeNewRemainder(const WriteRequest& request, uint64_t size) const;
+  // True if the write can move to another group, and FlashShares asks for that.
+  bool MustSpill(const WriteRequest& request) const;
   void WriteWhenReserved(WriteRequest request, Buffer payload, uint64_t budget_bytes,
                          Callback<WriteReply> done);
   void StartTruncation(const ObjectTruncation& request, Version version, Callback<EmptyReply> done);

@@ -52,7 +52,9 @@ CounterExchange::CounterExchange(Executor& executor, Transport& transport, Dispa
     : executor_(executor), transport_(transport), map_(map), options_(options) {
   dispatcher.Register<GetJobUsageRequest>(
       [this](const Peer&, GetJobUsageRequest request, Callback<GetJobUsageReply> done) {
-        done(GetJobUsageReply{TruncateUsage(SumLevelsBelow(request.level))});
+        GetJobUsageReply reply{SumLevelsBelow(request.level)};
+        for (UsageList& usage : reply.usage) usage = TruncateUsage(std::move(usage));
+        done(std::move(reply));
       });
   ScheduleRound();
 }
@@ -63,13 +65,21 @@ void CounterExchange::SetAddress(Address address) {
 }
 
 void CounterExchange::AddQueue(FairQueue& queue) {
-  queue.SetJobWeights(weights_);
+  queue.SetJobWeights(GetPool(queue.pool()).weights);
   queues_.push_back(&queue);
 }
 
 void CounterExchange::SetJobTable(const JobTable& table) {
-  weights_.SetTable(table);
-  weights_.UpdateUsage(average_usage_);
+  job_table_ = table;
+  for (Pool& pool : pools_) {
+    pool.weights.SetTable(table);
+    pool.weights.UpdateUsage(pool.average_usage);
+  }
+}
+
+CounterExchange::Pool& CounterExchange::GetPool(PoolId id) {
+  while (pools_.size() <= id.value) pools_.emplace_back().weights.SetTable(job_table_);
+  return pools_[id.value];
 }
 
 void CounterExchange::ScheduleRound() {
@@ -83,8 +93,12 @@ void CounterExchange::ScheduleRound() {
 
 void CounterExchange::StartRound() {
   UpdateTopology();
-  local_usage_.clear();
-  for (FairQueue* queue : queues_) local_usage_ = MergeUsage(local_usage_, queue->CloseRound());
+  for (FairQueue* queue : queues_) queue->SetJobWeights(GetPool(queue->pool()).weights);
+  local_usage_.assign(pools_.size(), {});
+  for (FairQueue* queue : queues_) {
+    UsageList& usage = local_usage_[queue->pool().value];
+    usage = MergeUsage(usage, queue->CloseRound());
+  }
   for (uint32_t level = 0; level < levels_.size(); ++level) {
     executor_.ScheduleAfter((level + 1) * kLevelStep, [this, level] { PullLevel(level); });
   }
@@ -97,10 +111,10 @@ void CounterExchange::UpdateTopology() {
   // Shards that are down keep their index, so that a failure does not change the other shards' subtrees.
   std::vector<Address> shards;
   std::set<std::string_view> known_addresses;
-  disk_count_ = 0;
+  for (Pool& pool : pools_) pool.disk_count = 0;
   for (const DiskInfo& disk : map_.disks) {
     if (disk.mode == DiskMode::kRemoved) continue;
-    ++disk_count_;
+    ++GetPool(disk.pool).disk_count;
     if (known_addresses.insert(disk.address).second) shards.push_back(disk.address);
   }
   const size_t own_index = std::ranges::find(shards, address_) - shards.begin();
@@ -128,7 +142,7 @@ void CounterExchange::PullLevel(uint32_t level) {
                          version = topology_version_](Result<GetJobUsageReply> reply) {
       if (version != topology_version_) return;
       Sibling& sibling = levels_[level][index];
-      if (reply && IsValidUsage(reply->usage)) {
+      if (reply && std::ranges::all_of(reply->usage, IsValidUsage)) {
         sibling.usage = std::move(reply->usage);
         sibling.reply_time = executor_.GetTime();
       } else if (sibling.peer_index == peer_index) {
@@ -140,28 +154,38 @@ void CounterExchange::PullLevel(uint32_t level) {
   }
 }
 
-UsageList CounterExchange::SumLevelsBelow(size_t level) const {
-  UsageList sum = local_usage_;
+PoolUsageLists CounterExchange::SumLevelsBelow(size_t level) const {
+  PoolUsageLists sum = local_usage_;
   for (size_t index = 0; index < std::min(level, levels_.size()); ++index) {
     for (const Sibling& sibling : levels_[index]) {
-      if (executor_.GetTime() - sibling.reply_time < kSiblingTimeout) sum = MergeUsage(sum, sibling.usage);
+      if (executor_.GetTime() - sibling.reply_time >= kSiblingTimeout) continue;
+      // A pool that this shard's map lacks is left out.
+      for (size_t pool = 0; pool < std::min(sum.size(), sibling.usage.size()); ++pool)
+        sum[pool] = MergeUsage(sum[pool], sibling.usage[pool]);
     }
   }
   return sum;
 }
 
-void CounterExchange::PublishUsage() {
-  const UsageList usage = SumLevelsBelow(levels_.size());
+void CounterExchange::UpdateAverages(const PoolUsageLists& usage) {
   const double decay = ComputeDecay(kRoundTime, kAverageTime);
-  for (JobUsage& entry : average_usage_) {
-    entry = {.job = entry.job,
-             .cost_per_s = entry.cost_per_s,
-             .bytes_per_s = entry.bytes_per_s,
-             .entitled_cost_per_s = entry.entitled_cost_per_s};
+  for (size_t index = 0; index < usage.size(); ++index) {
+    UsageList& average = pools_[index].average_usage;
+    for (JobUsage& entry : average) {
+      entry = {.job = entry.job,
+               .cost_per_s = entry.cost_per_s,
+               .bytes_per_s = entry.bytes_per_s,
+               .entitled_cost_per_s = entry.entitled_cost_per_s};
+    }
+    average = MergeUsage(ScaleRates(std::move(average), decay), ScaleRates(usage[index], 1 - decay));
+    std::erase_if(average, [](const JobUsage& entry) { return entry.disk_count == 0; });
+    pools_[index].weights.UpdateUsage(average);
   }
-  average_usage_ = MergeUsage(ScaleRates(std::move(average_usage_), decay), ScaleRates(usage, 1 - decay));
-  std::erase_if(average_usage_, [](const JobUsage& entry) { return entry.disk_count == 0; });
-  weights_.UpdateUsage(average_usage_);
+}
+
+void CounterExchange::PublishUsage() {
+  const PoolUsageLists usage = SumLevelsBelow(levels_.size());
+  UpdateAverages(usage);
 
   // A shard that hears from no other one lets its queues fall back to the clients' notes.
   bool has_siblings = false;
@@ -173,26 +197,38 @@ void CounterExchange::PublishUsage() {
     }
   }
   if (has_siblings && !has_replies) return;
-  for (FairQueue* queue : queues_) queue->SetClusterUsage(usage, disk_count_);
+  for (FairQueue* queue : queues_) {
+    const size_t own_pool = queue->pool().value;
+    for (size_t pool = 0; pool < usage.size(); ++pool) {
+      if (pool != own_pool) queue->ChargeLimits(usage[pool]);
+    }
+    if (own_pool < usage.size()) queue->SetClusterUsage(usage[own_pool], pools_[own_pool].disk_count);
+  }
 }
 
 std::vector<JobStatistics> CounterExchange::GetJobStatistics() const {
   double total_cost = 1;
   double total_entitled_cost = 1;
-  for (const JobUsage& entry : average_usage_) {
-    total_cost += entry.cost_per_s;
-    total_entitled_cost += entry.entitled_cost_per_s;
+  for (const Pool& pool : pools_) {
+    for (const JobUsage& entry : pool.average_usage) {
+      total_cost += entry.cost_per_s;
+      total_entitled_cost += entry.entitled_cost_per_s;
+    }
   }
   std::vector<JobStatistics> statistics;
-  for (const JobUsage& entry : average_usage_) {
-    statistics.push_back({.job = entry.job,
-                          .weight = weights_.GetShare(entry.job).weight,
-                          .bytes_per_s = entry.bytes_per_s,
-                          .delivered_share = entry.cost_per_s / total_cost,
-                          .entitled_share = entry.entitled_cost_per_s / total_entitled_cost,
-                          .disk_count = entry.disk_count,
-                          .cost_per_s = entry.cost_per_s,
-                          .limit_bytes_per_s = weights_.GetShare(entry.job).limit_bytes_per_s});
+  for (PoolId id; id.value < pools_.size(); ++id.value) {
+    const Pool& pool = pools_[id.value];
+    for (const JobUsage& entry : pool.average_usage) {
+      statistics.push_back({.job = entry.job,
+                            .weight = pool.weights.GetShare(entry.job).weight,
+                            .bytes_per_s = entry.bytes_per_s,
+                            .delivered_share = entry.cost_per_s / total_cost,
+                            .entitled_share = entry.entitled_cost_per_s / total_entitled_cost,
+                            .disk_count = entry.disk_count,
+                            .cost_per_s = entry.cost_per_s,
+                            .limit_bytes_per_s = pool.weights.GetShare(entry.job).limit_bytes_per_s,
+                            .pool = id});
+    }
   }
   return statistics;
 }

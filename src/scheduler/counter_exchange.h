@@ -1,5 +1,7 @@
-// Adds up each job's service over all storage shards, as soft state and without a coordinator.
+// Adds up each job's service in each pool over all storage shards, as soft state and without a coordinator.
 #pragma once
+
+#include <deque>
 
 #include "protocol/cluster_map.h"
 #include "protocol/statistics_messages.h"
@@ -8,8 +10,10 @@
 
 namespace fairfs {
 
+using PoolUsageLists = std::vector<UsageList>;  // By pool id.
+
 struct GetJobUsageReply {
-  UsageList usage;
+  PoolUsageLists usage;
 };
 
 // Returns the sum over the receiver's subtree of height `level`, in which level 0 is the receiver alone.
@@ -35,6 +39,7 @@ class CounterExchange {
   // `queue` must outlive the executor's run.
   void AddQueue(FairQueue& queue);
   void SetJobTable(const JobTable& table);
+  // Returns an entry for each job in each pool.
   std::vector<JobStatistics> GetJobStatistics() const;
 
  private:
@@ -43,15 +48,23 @@ class CounterExchange {
     size_t begin = 0;
     size_t end = 0;
     size_t peer_index = 0;  // The member to ask.
-    UsageList usage;
+    PoolUsageLists usage;
     TimePoint reply_time;
   };
 
+  struct Pool {
+    JobWeights weights;
+    uint32_t disk_count = 0;
+    UsageList average_usage;
+  };
+
+  Pool& GetPool(PoolId id);
+  void UpdateAverages(const PoolUsageLists& usage);
   void ScheduleRound();
   void StartRound();
   void UpdateTopology();
   void PullLevel(uint32_t level);
-  UsageList SumLevelsBelow(size_t level) const;
+  PoolUsageLists SumLevelsBelow(size_t level) const;
   void PublishUsage();
 
   Executor& executor_;
@@ -60,14 +73,13 @@ class CounterExchange {
   const SchedulerOptions options_;
   Address address_;
   std::vector<FairQueue*> queues_;
-  JobWeights weights_;
+  JobTable job_table_;
+  std::deque<Pool> pools_;  // By id.
   std::optional<uint64_t> map_version_;
   std::vector<Address> shards_;
-  uint32_t disk_count_ = 1;
   uint64_t topology_version_ = 0;
   std::vector<std::vector<Sibling>> levels_;
-  UsageList local_usage_;
-  UsageList average_usage_;
+  PoolUsageLists local_usage_;
 };
 
 }  // namespace fairfs

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "common/executor.h"
+#include "protocol/code_set_table.h"
 #include "scheduler/flow.h"
 #include "scheduler/max_min_allocation.h"
 #include "scheduler/scheduler_options.h"
@@ -102,11 +103,18 @@ class FairQueue {
   // Returns the disk time that the disk has recently shown that it can take on.
   double GetCapacitySeconds() const;
 
+  // Only the service on the disks of this pool counts against a job here.
+  void SetPool(PoolId pool) { pool_ = pool; }
+  PoolId pool() const { return pool_; }
+  double GetJobWeight(JobId job) const { return weights_->GetShare(job).weight; }
+
   // For CounterExchange. `weights` must outlive this object.
   void SetJobWeights(const JobWeights& weights) { weights_ = &weights; }
   // Ends the round and returns its usage.
   UsageList CloseRound();
   void SetClusterUsage(const UsageList& usage, uint32_t cluster_disk_count);
+  // A job's limit covers all pools. `usage` is that of another pool in the last round.
+  void ChargeLimits(const UsageList& usage);
   // For DiskReport::load.
   DiskLoad GetLoad() const;
   size_t GetActiveJobCount() const { return active_flows_.size(); }
@@ -145,6 +153,7 @@ class FairQueue {
   const SchedulerOptions options_;
   const JobWeights default_weights_;
   const JobWeights* weights_ = &default_weights_;
+  PoolId pool_;
   Task wake_;
   DiskCosts costs_;
   double streamed_seconds_ = 0;    // The disk time from which the caller could learn the streaming rate.

@@ -253,6 +253,17 @@ void FairQueue::SetClusterUsage(const UsageList& usage, uint32_t cluster_disk_co
   if (wake_ && turn_.flow == nullptr && tags_.FindOldestJob() != nullptr) wake_();
 }
 
+void FairQueue::ChargeLimits(const UsageList& usage) {
+  if (!options_.is_counters_enabled) return;
+  const TimePoint now = executor_.GetTime();
+  for (const JobUsage& entry : usage) {
+    if (weights_->GetShare(entry.job).limit_bytes_per_s == 0) continue;
+    Flow& flow = ListFlow(entry.job, now);
+    if (!IsLocal(flow))
+      tags_.ChargeLimit(flow, entry.bytes_per_s * ConvertToSeconds(closed_round_time_), now);
+  }
+}
+
 void FairQueue::PlanSuspensions(TimePoint now) {
   std::vector<Competitor> competitors;
   for (Flow* flow : active_flows_) {

@@ -24,6 +24,7 @@ constexpr double kMinDrainSeconds = 0.25;
 constexpr double kMinBacklogRatio = 4;
 constexpr Duration kMinAgeWithLongQueue = 600ms;
 constexpr Duration kMinAgeWithShortQueue = 3s;
+constexpr Duration kMinAgeInOtherPool = 100ms;
 // The moved share is spread over this many distant pairs for each sealed group, which adds about 3% to each.
 constexpr size_t kDistantPairsPerSealedGroup = 16;
 // New partners for more disks than this are not worth their seals if the overloaded groups have a small
@@ -238,6 +239,10 @@ std::vector<Overload> FindOverloads(const MoveProblem& problem) {
     if (!CanSeal(problem, group)) continue;
     for (const GroupMember& member : GetMembers(problem, group)) shares[member.disk.value] += share;
   }
+  absl::flat_hash_set<PoolId> desired_pools;
+  for (const DiskInfo& disk : problem.map.disks) {
+    if (problem.desired.GetShare(disk.id) > 0) desired_pools.insert(disk.pool);
+  }
   std::vector<Overload> overloads;
   std::optional<double> median_backlog_s;
   for (const DiskInfo& disk : problem.map.disks) {
@@ -249,11 +254,14 @@ std::vector<Overload> FindOverloads(const MoveProblem& problem) {
     if (share <= kMaxShareRatio * desired_share) continue;
     const PlacementDisk& status = GetStatus(problem, disk.id);
     if (!median_backlog_s) median_backlog_s = ComputeMedianBacklog(problem, shares);
-    const bool is_unusable = status.IsFull() || !disk.IsPlaceable() || disk.is_slow;
+    const bool is_in_other_pool = !desired_pools.contains(disk.pool);
+    const bool is_unusable = status.IsFullFor(problem.job) || !disk.IsPlaceable() || disk.is_slow ||
+                             (is_in_other_pool && disk.is_flash);
     const std::optional<Duration> min_age =
-        is_unusable ? Duration{}
-                    : ChooseMinAge(GetJobLoad(problem, disk.id), *median_backlog_s,
-                                   share / std::max(desired_share, 1e-9));
+        is_unusable        ? Duration{}
+        : is_in_other_pool ? kMinAgeInOtherPool
+                           : ChooseMinAge(GetJobLoad(problem, disk.id), *median_backlog_s,
+                                          share / std::max(desired_share, 1e-9));
     if (min_age) overloads.push_back({disk.id, *min_age, is_unusable});
   }
   return overloads;
@@ -265,8 +273,8 @@ std::optional<MovePlan> PlanMove(const MoveProblem& problem) {
   if (overloaded.empty()) return std::nullopt;
   MovePlan plan = problem.is_narrow ? PlanNarrowMove(problem, overloaded) : PlanWideMove(problem, overloaded);
   if (plan.sealed_groups.empty() || plan.pairs.empty()) return std::nullopt;
-  plan.has_full_disk =
-      std::ranges::any_of(overloaded, [&](DiskId disk) { return GetStatus(problem, disk).IsFull(); });
+  plan.has_full_disk = std::ranges::any_of(
+      overloaded, [&](DiskId disk) { return GetStatus(problem, disk).IsFullFor(problem.job); });
   return plan;
 }
 

@@ -40,7 +40,7 @@ struct MoveProblem {
 struct MovePlan {
   std::vector<GroupId> sealed_groups;  // Sorted.
   std::vector<WeightedPair> pairs;     // They get the unwritten units of those.
-  bool has_full_disk = false;          // Among the members of `sealed_groups`.
+  bool has_full_disk = false;          // For the job, among the members of `sealed_groups`.
 };
 
 bool HasWrites(const PlacementDisk& status);
@@ -51,11 +51,11 @@ struct Overload {
   DiskId disk;
   // How long it must last before a move, because a weak sign may be noise in the load reports.
   Duration min_age{};
-  bool is_disk_unusable = false;  // It is full, draining or slow.
+  bool is_disk_unusable = false;  // It is full, draining or slow, or flash that the job must leave.
 };
 
-// A segment overloads a disk that is full, draining or slow, and one on which the job's writes queue and
-// which has clearly more than its desired share. The result is in order of disk.
+// A segment overloads a disk that is full for the job, draining, slow or in no desired pool, and one on which
+// the job's writes queue and which has clearly more than its desired share. The result is in order of disk.
 std::vector<Overload> FindOverloads(const MoveProblem& problem);
 // Seals only groups near the overloaded disks. Returns std::nullopt if no move is needed or possible.
 std::optional<MovePlan> PlanMove(const MoveProblem& problem);

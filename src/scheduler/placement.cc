@@ -161,7 +161,7 @@ Result<std::vector<WeightedPair>> PairAllowedDisks(const ClusterMap& map,
 
     if (!info.IsPlaceable() || !IsAllowed(info, request.policy)) continue;
     is_space_scarce |= status.free_bytes && *status.free_bytes < kScarceFreeFraction * info.capacity_bytes;
-    if (status.IsFull()) continue;
+    if (request.ignores_shares ? status.IsFull() : status.IsFullFor(request.job)) continue;
     disks.push_back(disk);
     disk_statuses.push_back(&status);
     preferences.push_back(

@@ -17,8 +17,10 @@ struct PlacementDisk {
   DiskLoad load;
   bool is_report_overdue = false;  // The disk may have failed, but is not yet marked as down.
   uint64_t remainder_bytes = 0;
+  std::vector<JobId> spilling_jobs;  // They have used up their part of this flash drive.
 
   bool IsFull() const { return free_bytes && *free_bytes < kFirstSegmentSize + remainder_bytes; }
+  bool IsFullFor(JobId job) const { return IsFull() || std::ranges::count(spilling_jobs, job) != 0; }
   // True if the disk stays full even if writers abandon their partly written stripe units.
   bool IsFullOfData() const { return free_bytes && *free_bytes < kFirstSegmentSize; }
 };
@@ -32,7 +34,8 @@ struct PlacementRequest {
   JobId job;                                 // Disks on which its writes have stalled get less.
   // The result must stay right for long, so a stall counts only on a disk whose weight is low anyway.
   bool is_for_move = false;
-  std::vector<PoolId> pools;  // The disks must be in these. If empty, all are allowed.
+  std::vector<PoolId> pools;    // The disks must be in these. If empty, all are allowed.
+  bool ignores_shares = false;  // The job may use the flash drives from which it spills.
 };
 
 // An empty list stands for all pools.

@@ -209,6 +209,13 @@ void TagQueue::UpdateService(JobTags& job, double confirmed_cost, double estimat
   IndexJob(job, now);
 }
 
+void TagQueue::ChargeLimit(JobTags& job, double bytes, TimePoint now) {
+  if (job.share_.limit_bytes_per_s == 0) return;
+  UnindexJob(job);
+  job.limit_tag_ = AdvanceRateTag(job.limit_tag_, bytes, job.share_.limit_bytes_per_s);
+  IndexJob(job, now);
+}
+
 void TagQueue::ForgiveDebt(JobTags& job, double mean_wait_seconds, TimePoint now) {
   UnindexJob(job);
   const double burst_debt = kBurstRequestCount * job.request_cost_ / job.share_.weight;

@@ -147,6 +147,8 @@ class TagQueue {
   // `confirmed_bytes` defaults to `confirmed_cost` times Entitlement::bytes_per_cost.
   void UpdateService(JobTags& job, double confirmed_cost, double estimated_cost, TimePoint now,
                      std::optional<double> confirmed_bytes = std::nullopt);
+  // Counts `bytes` against the limit alone.
+  void ChargeLimit(JobTags& job, double bytes, TimePoint now);
   // Call once in each round. Forgives a little of the debt beyond what the job has on its average disk, where
   // its requests wait for `mean_wait_seconds`.
   void ForgiveDebt(JobTags& job, double mean_wait_seconds, TimePoint now);

@@ -99,6 +99,9 @@ void ServedDisk::HandleMapChange() {
   spdlog::info("slot {} is registered as disk {}", disk_.slot, info->id);
   replicas_ = std::make_unique<ReplicaSet>(DiskContext{executor_, transport_, *engine_, map_, info->id},
                                            incarnation_, start_time_);
+  queue_.SetPool(info->pool);
+  replicas_->context().flash_shares.SetCallbacks([this](JobId job) { return queue_.GetJobWeight(job); },
+                                                 [this] { executor_.Post([this] { on_slowdown_(); }); });
   maintenance_ = std::make_unique<DiskMaintenance>(*replicas_, leader_, *engine_);
   if (store_->HasLostRecords()) {
     engine_->SubmitWrite({.job = kUrgentJob}, /*is_replica=*/false, AcknowledgeLossRecord{}, Buffer(),
@@ -144,6 +147,10 @@ std::optional<DiskReport> ServedDisk::BuildReport() {
   if (replicas() != nullptr) {
     replicas_->FillReport(report);
     const DiskInfo& registered = map_.disks[replicas_->context().disk.value];
+    FlashShares& shares = replicas_->context().flash_shares;
+    shares.SetEnabled(CanSpill(map_, registered.pool));
+    shares.Update(usage, executor_.GetTime());
+    report.spilling_jobs = shares.spilling_jobs();
     if (registered.mode == DiskMode::kRemoved && !registered.is_replaced) store_->Retire();
   }
   report.file_system = GetFileSystem();

@@ -31,7 +31,7 @@ struct DiskOptions {
 class ServedDisk {
  public:
   // The references must outlive this object. `map` may change; HandleMapChange reports that.
-  // `on_slowdown` runs in a task of its own when the disk has become much slower.
+  // `on_slowdown` runs in a task of its own when the disk has become much slower, or a job begins to spill.
   ServedDisk(Executor& executor, Transport& transport, LeaderClient& leader, const ClusterMap& map,
              ShardDisk disk, const DiskOptions& options, Task on_slowdown);
 

@@ -9,6 +9,8 @@ namespace {
 constexpr uint64_t kUnitCount = 48;              // In each of the first three segments.
 constexpr uint64_t kMaxBytesPerFile = 2 * kMiB;  // The simulated disks are small.
 constexpr Duration kSlowPeriod = 700ms;
+constexpr Duration kSpillPeriod = 1500ms;
+constexpr Duration kDemotionEndTime = 30s;  // The map must settle in the end.
 constexpr float kFastBytesPerSecond = 1e8;
 constexpr float kSlowBytesPerSecond = 5e6;
 constexpr double kRefusalProbability = 0.02;
@@ -64,6 +66,21 @@ void ApplyMovePressure(SimulatedCluster& cluster) {
     const bool is_first_attempt = attempted_writes->emplace(write.id.client, write.id.sequence).second;
     if (is_first_attempt && cluster.random().DrawChance(kRefusalProbability))
       ReplyAtOnce(call, MakeError(ErrorCode::kNoSpace, "forged refusal"));
+  });
+}
+
+void ApplyFlashPressure(SimulatedCluster& cluster) {
+  cluster.network().InterceptOutgoing([&cluster](const InterceptedCall& call) {
+    if (call.request.type != HeartbeatRequest::kType) return;
+    HeartbeatRequest heartbeat = Decode<HeartbeatRequest>(call.request.body).value();
+    const Duration time = cluster.scheduler().GetTime().time_since_epoch();
+    const uint64_t period = time / kSpillPeriod;
+    for (DiskReport& report : heartbeat.disks) {
+      if (!report.is_flash) continue;
+      if (period % 2 == 1) report.spilling_jobs = {MakeJobId("job0")};
+      if (period % 3 == 2 && time < kDemotionEndTime) report.free_bytes = report.capacity_bytes / 16;
+    }
+    call.request.body = Encode(heartbeat);
   });
 }
 

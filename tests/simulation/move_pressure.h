@@ -14,4 +14,8 @@ void SpreadOperations(Random& random, OperationMix& mix);
 // kNoSpace.
 void ApplyMovePressure(SimulatedCluster& cluster);
 
+// Alters heartbeats: jobs spill from flash and return in turn, and at first the drives are sometimes so full
+// that their groups are demoted.
+void ApplyFlashPressure(SimulatedCluster& cluster);
+
 }  // namespace fairfs

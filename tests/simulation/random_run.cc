@@ -119,15 +119,21 @@ Result<void> RunPhases(SimulatedCluster& cluster, const OperationMix& mix, Opera
 }  // namespace
 
 RunReport RunSimulation(uint64_t seed, PlantedBug bug, bool has_move_pressure,
-                        std::optional<FaultKind> only_fault) {
+                        std::optional<FaultKind> only_fault, bool has_flash) {
   Random random(MixBits(seed));
   OperationMix mix = DrawOperationMix(random);
   if (has_move_pressure) SpreadOperations(random, mix);
   OperationGenerator generator(mix, random.DrawBits());
   ClusterOptions options = DrawClusterOptions(random);
   if (has_move_pressure) options.disk.size *= 4;  // Its files have more distinct bytes.
+  if (has_flash) {
+    options.flash_per_host = 1;
+    options.flash_host_count = random.DrawBetween(2, options.storage_host_count);
+    options.flash.size = options.disk.size;
+  }
   const std::unique_ptr<SimulatedCluster> cluster = CreateCluster(seed, options, bug);
   if (has_move_pressure) ApplyMovePressure(*cluster);
+  if (has_flash) ApplyFlashPressure(*cluster);
   FaultSchedule faults(*cluster);
   if (only_fault) faults.RestrictTo(*only_fault);
   Duration max_healthy_latency{};

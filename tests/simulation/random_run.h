@@ -16,8 +16,9 @@ struct RunReport {
   FaultCounts fault_counts{};
 };
 
-// See ApplyMovePressure for `has_move_pressure`. `only_fault` must be a kind that may overlap.
+// See ApplyMovePressure for `has_move_pressure`. `only_fault` must be a kind that may overlap. With
+// `has_flash`, two or more hosts have a flash drive; see ApplyFlashPressure.
 RunReport RunSimulation(uint64_t seed, PlantedBug bug = PlantedBug::kNone, bool has_move_pressure = false,
-                        std::optional<FaultKind> only_fault = {});
+                        std::optional<FaultKind> only_fault = {}, bool has_flash = false);
 
 }  // namespace fairfs

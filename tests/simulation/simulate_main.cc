@@ -23,6 +23,7 @@ struct Options {
   uint32_t job_count = 1;
   PlantedBug bug = PlantedBug::kNone;
   bool has_move_pressure = false;
+  bool has_flash = false;
   spdlog::level::level_enum log_level = spdlog::level::off;
 };
 
@@ -50,9 +51,11 @@ void RunWorker(const Options& options, uint32_t worker_index, Progress& progress
     const uint64_t seed = options.first_seed + index;
     progress.running_seeds[worker_index] = seed;
     alarm(kSeedTimeoutSeconds);
-    RunReport report = RunSimulation(seed, options.bug, options.has_move_pressure);
+    RunReport report = RunSimulation(seed, options.bug, options.has_move_pressure, {}, options.has_flash);
     const bool is_replayed = seed % kReplayPeriod == 0 && options.log_level == spdlog::level::off;
-    if (is_replayed && RunSimulation(seed, options.bug, options.has_move_pressure).digest != report.digest) {
+    if (is_replayed &&
+        RunSimulation(seed, options.bug, options.has_move_pressure, {}, options.has_flash).digest !=
+            report.digest) {
       report.violations.emplace_back("a second run of the seed differs from the first");
     }
     if (!report.violations.empty())
@@ -128,6 +131,7 @@ int main(int argc, char** argv) {
   app.add_option("--planted-bug", bug_name, "A bug that the checks should detect")
       ->check(CLI::IsMember(std::vector<std::string>(kPlantedBugNames.begin(), kPlantedBugNames.end())));
   app.add_flag("--move-pressure", options.has_move_pressure, "Makes the leader move segments all the time");
+  app.add_flag("--flash", options.has_flash, "Adds flash drives, which often claim to be full");
   app.add_option("--log-level", log_level, "info: faults and membership; debug: operations; trace: messages")
       ->check(CLI::IsMember({"off", "info", "debug", "trace"}));
   CLI11_PARSE(app, argc, argv);

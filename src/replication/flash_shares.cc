@@ -1,0 +1,127 @@
+#include "replication/flash_shares.h"
+
+#include <algorithm>
+
+#include "protocol/pools.h"
+#include "scheduler/job_weights.h"
+
+namespace fairfs {
+namespace {
+
+// All jobs together may hold this multiple of the free space, so they leave a sixth of the drive.
+constexpr double kStoredBytesPerFreeByte = 5;
+// With this fraction free, no job spills.
+constexpr double kAmpleFreeFraction = 0.3;
+// A job returns when the rules would let it stay with this fraction of the free space. Each return costs its
+// segments two moves.
+constexpr double kReturnFraction = 0.75;
+constexpr uint64_t kUpdatesPerCapacity = 256;
+constexpr Duration kReconciliationInterval = 200ms;
+constexpr Duration kActiveTime = 10s;
+constexpr Duration kRetentionTime = 10min;
+// Clients report kNoSpace after about 3 s of refusals.
+constexpr Duration kMaxRefusalTime = 1s;
+constexpr size_t kMaxJobCount = 4096;
+constexpr size_t kMaxSpillingJobCount = 256;  // Each heartbeat lists them.
+constexpr size_t kMaxRefusalCount = 4096;     // For each job.
+constexpr uint64_t kCapacityPerMinFreeByte = 100;
+
+}  // namespace
+
+bool CanSpill(const ClusterMap& map, PoolId pool) {
+  if (!IsFlashPool(map, pool)) return false;
+  const PoolId capacity_pool = GetCapacityPool(map);
+  if (IsFlashPool(map, capacity_pool)) return false;
+  const std::string* first_domain = nullptr;
+  return std::ranges::any_of(map.disks, [&](const DiskInfo& disk) {
+    if (disk.pool != capacity_pool || !disk.IsPlaceable() ||
+        disk.recorded_free_bytes <= disk.capacity_bytes / kCapacityPerMinFreeByte) {
+      return false;
+    }
+    if (first_domain == nullptr) first_domain = &disk.failure_domain;
+    return *first_domain != disk.failure_domain;
+  });
+}
+
+void FlashShares::SetCallbacks(std::function<double(JobId)> get_weight, std::function<void()> on_spill) {
+  get_weight_ = std::move(get_weight);
+  on_spill_ = std::move(on_spill);
+}
+
+void FlashShares::SetEnabled(bool is_enabled) {
+  is_enabled_ = is_enabled;
+  if (is_enabled) return;
+  jobs_.clear();
+  spilling_jobs_.clear();
+}
+
+bool FlashShares::RecordWrite(JobId job, uint64_t byte_count, TimePoint now) {
+  if (!is_enabled_ || IsSystemJob(job) || (jobs_.size() >= kMaxJobCount && !jobs_.contains(job)))
+    return false;
+  Job& entry = jobs_[job];
+  entry.stored_bytes += static_cast<double>(byte_count);
+  entry.write_time = now;
+  bytes_until_update_ -= static_cast<int64_t>(byte_count);
+  return bytes_until_update_ <= 0;
+}
+
+void FlashShares::ReconcileBytes(double used_bytes) {
+  double job_bytes = 0;
+  for (const auto& [id, job] : jobs_) job_bytes += job.stored_bytes;
+  if (job_bytes + other_bytes_ > used_bytes) {
+    const double factor = used_bytes / (job_bytes + other_bytes_);
+    for (auto& [id, job] : jobs_) job.stored_bytes *= factor;
+    job_bytes *= factor;
+  }
+  other_bytes_ = used_bytes - job_bytes;
+}
+
+void FlashShares::Update(const StoreUsage& usage, TimePoint now) {
+  if (!is_enabled_) return;
+  bytes_until_update_ = static_cast<int64_t>(usage.capacity_bytes / kUpdatesPerCapacity);
+  // Writes in progress are not yet in `usage`, so reconciling at each call would disown them.
+  if (now >= reconciliation_time_) {
+    reconciliation_time_ = now + kReconciliationInterval;
+    ReconcileBytes(static_cast<double>(usage.capacity_bytes - usage.free_bytes));
+    const Duration retention_time = jobs_.size() >= kMaxJobCount ? kActiveTime : kRetentionTime;
+    absl::erase_if(jobs_, [&](const auto& entry) {
+      return now - entry.second.write_time > retention_time && !IsSpilling(entry.first);
+    });
+    for (auto& [id, job] : jobs_) {
+      if (!IsSpilling(id)) job.refusals.clear();
+      absl::erase_if(job.refusals,
+                     [&](const auto& entry) { return now - entry.second.last_time > kActiveTime; });
+    }
+  }
+  const auto is_active = [&](JobId id, const Job& job) {
+    return IsSpilling(id) || now - job.write_time <= kActiveTime;
+  };
+  double total_weight = 0;
+  for (const auto& [id, job] : jobs_) total_weight += is_active(id, job) ? get_weight_(id) : 0;
+
+  std::vector<JobId> spilling_jobs;
+  bool has_new_job = false;
+  for (const auto& [id, job] : jobs_) {
+    if (!is_active(id, job) || spilling_jobs.size() >= kMaxSpillingJobCount) continue;
+    const double free_bytes = static_cast<double>(usage.free_bytes) * (IsSpilling(id) ? kReturnFraction : 1);
+    if (free_bytes >= kAmpleFreeFraction * static_cast<double>(usage.capacity_bytes) ||
+        job.stored_bytes <= kStoredBytesPerFreeByte * free_bytes * get_weight_(id) / total_weight) {
+      continue;
+    }
+    spilling_jobs.push_back(id);
+    has_new_job |= !IsSpilling(id);
+  }
+  spilling_jobs_ = std::move(spilling_jobs);
+  if (has_new_job) on_spill_();
+}
+
+bool FlashShares::ShouldRefuse(JobId job, const ObjectId& object, uint64_t generation, TimePoint now) {
+  if (!IsSpilling(job)) return false;
+  absl::btree_map<ObjectId, Refusal>& refusals = jobs_.at(job).refusals;
+  if (refusals.size() >= kMaxRefusalCount && !refusals.contains(object)) return false;
+  Refusal& refusal = refusals.try_emplace(object, Refusal{generation, now}).first->second;
+  refusal.last_time = now;
+  return generation == refusal.generation && now - refusal.first_time < kMaxRefusalTime;
+}
+
+}  // namespace fairfs
