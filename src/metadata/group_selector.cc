@@ -14,6 +14,8 @@ namespace {
 constexpr uint64_t kGroupsPerDiskCapacity = 16;
 // Groups are never deleted. On a disk with this many, allocations that may stay unwritten create no more.
 constexpr uint32_t kLargeGroupCount = 48;
+// Up to this many, a flash drive gets a new group if failovers have made its partner the primary of all.
+constexpr uint32_t kMaxOrientedGroupCount = 256;
 constexpr Duration kAllocationHalfLife = 5min;
 // Of the encoded pinned groups. Any user can create them, and the cluster map must fit in a message of 16
 // MiB.
@@ -45,7 +47,7 @@ void GroupSelector::IndexNewGroups(const ClusterMap& map, size_t first_index) {
     if (group.is_pinned) pinned_bytes_ += Encode(group).size();
     if (group.is_sealed || !IsMovable(map, group)) continue;
     pairs_[MakePairKey(group.members[0].disk, group.members[1].disk, group.is_pinned, group.allowed_servers)]
-        .push_back(group.id);
+        .push_back({group.id, group.members[0].disk});
   }
 }
 
@@ -110,16 +112,19 @@ GroupId GroupSelector::SelectGroup(const Allocation& allocation,
                                    absl::FunctionRef<uint64_t(GroupId)> get_stored_bytes) {
   const auto& [first, second, is_pinned, byte_count, new_group, allowed_servers] = allocation;
   const uint64_t max_bytes = std::min(first.capacity_bytes, second.capacity_bytes) / kGroupsPerDiskCapacity;
+  const uint32_t group_count = std::max(group_counts_[first.id.value], group_counts_[second.id.value]);
+  const bool needs_first_as_primary =
+      first.is_flash && second.is_flash && group_count < kMaxOrientedGroupCount;
   std::optional<GroupId> smallest;
-  for (const GroupId group : pairs_[MakePairKey(first.id, second.id, is_pinned, allowed_servers)]) {
+  for (const auto [group, primary] : pairs_[MakePairKey(first.id, second.id, is_pinned, allowed_servers)]) {
+    if (needs_first_as_primary && primary != first.id) continue;
     expected_bytes_[group.value] = std::max(expected_bytes_[group.value], get_stored_bytes(group));
     if (!smallest || expected_bytes_[group.value] < expected_bytes_[smallest->value]) smallest = group;
   }
   GroupId selected = new_group;
   if (smallest) {
-    const bool has_many_groups =
-        std::max(group_counts_[first.id.value], group_counts_[second.id.value]) >= kLargeGroupCount;
-    const uint64_t size = has_many_groups ? get_stored_bytes(*smallest) : expected_bytes_[smallest->value];
+    const uint64_t size =
+        group_count >= kLargeGroupCount ? get_stored_bytes(*smallest) : expected_bytes_[smallest->value];
     if (size + std::min(byte_count, max_bytes / 2) <= max_bytes) selected = *smallest;
   }
   expected_bytes_.resize(std::max<size_t>(expected_bytes_.size(), selected.value + 1));

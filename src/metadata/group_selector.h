@@ -51,13 +51,18 @@ class GroupSelector {
   // The lower disk id, the higher, `is_pinned` and `allowed_servers`.
   using PairKey = std::tuple<uint32_t, uint32_t, bool, std::vector<ServerId>>;
 
+  struct PairGroup {
+    GroupId id;
+    DiskId primary;
+  };
+
   static PairKey MakePairKey(DiskId first, DiskId second, bool is_pinned,
                              std::span<const ServerId> allowed_servers);
 
-  absl::flat_hash_map<PairKey, std::vector<GroupId>> pairs_;  // The groups that accept new segments.
-  std::vector<uint32_t> group_counts_;                        // By disk id.
-  std::vector<uint64_t> expected_bytes_;                      // By group id; includes recent allocations.
-  uint64_t pinned_bytes_ = 0;                                 // The encoded size of the pinned groups.
+  absl::flat_hash_map<PairKey, std::vector<PairGroup>> pairs_;  // The groups that accept new segments.
+  std::vector<uint32_t> group_counts_;                          // By disk id.
+  std::vector<uint64_t> expected_bytes_;                        // By group id; includes recent allocations.
+  uint64_t pinned_bytes_ = 0;                                   // The encoded size of the pinned groups.
   TimePoint aging_time_;
 };
 

@@ -41,6 +41,19 @@ TEST_F(GroupSelectorTest, AllocationsThatFillADiskMakeSixteenGroups) {
   EXPECT_EQ(map_.groups.size(), 16);
 }
 
+TEST_F(GroupSelectorTest, OnlyFlashDrivesGetAGroupForEachPrimary) {
+  Allocate(1, /*is_written=*/false);
+  selector_.IndexGroups(map_);
+  const auto select_group = [&](uint32_t primary) {
+    return selector_.SelectGroup({map_.disks[primary], map_.disks[1 - primary], false, kMiB, GroupId{1}},
+                                 [](GroupId) { return 0; });
+  };
+  EXPECT_EQ(select_group(1), GroupId{0});
+  for (DiskInfo& disk : map_.disks) disk.is_flash = true;
+  EXPECT_EQ(select_group(0), GroupId{0});
+  EXPECT_EQ(select_group(1), GroupId{1});
+}
+
 TEST_F(GroupSelectorTest, UnwrittenAllocationsMakeABoundedNumberOfGroups) {
   Allocate(1000, /*is_written=*/false);
   EXPECT_EQ(map_.groups.size(), 48);

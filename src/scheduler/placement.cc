@@ -108,6 +108,17 @@ void ReduceStalledWeights(std::span<const PlacementDisk* const> statuses, const 
   }
 }
 
+// A write costs its primary twice the CPU time of its secondary, and CPU time is what limits a flash drive.
+// So each drive is the primary for half of its pair's writes (journal/flash-data-path.md).
+void AddReversedFlashPairs(const ClusterMap& map, std::vector<WeightedPair>& pairs) {
+  const auto is_on_flash = [&](const WeightedPair& pair) {
+    return map.disks[pair.primary.value].is_flash && map.disks[pair.secondary.value].is_flash;
+  };
+  if (!std::ranges::all_of(pairs, is_on_flash)) return;
+  for (const WeightedPair& pair : std::vector(pairs))
+    pairs.push_back({pair.secondary, pair.primary, pair.weight});
+}
+
 }  // namespace
 
 bool AreServersDrained(const ClusterMap& map, const LayoutPolicy& policy) {
@@ -202,6 +213,7 @@ Result<std::vector<WeightedPair>> PlaceSegment(const ClusterMap& map, std::span<
   if (!pairs) return pairs;
   const size_t max_count = GetMaxPairCount(request.policy, request.segment_index);
   if (pairs->size() > max_count) return SamplePairs(*pairs, max_count, request.file_seed);
+  if (request.policy.stripe_count == 0 && 2 * pairs->size() <= max_count) AddReversedFlashPairs(map, *pairs);
   uint16_t divisor = 0;
   for (const WeightedPair& pair : *pairs) divisor = std::gcd(divisor, pair.weight);
   for (WeightedPair& pair : *pairs) pair.weight /= divisor;

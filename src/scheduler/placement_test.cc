@@ -72,6 +72,23 @@ class PlacementTest : public testing::Test {
   size_t pair_count_ = 0;
 };
 
+TEST_F(PlacementTest, EachFlashDriveIsThePrimaryOfHalfOfItsWrites) {
+  for (const uint32_t server_count : {3, 4}) {
+    BuildCluster(server_count);
+    for (DiskInfo& disk : map_.disks) disk.is_flash = true;
+    std::map<DiskId, uint32_t> primary_weights;
+    std::map<DiskId, uint32_t> secondary_weights;
+    const std::vector<WeightedPair> pairs = PlaceSegment(map_, statuses_, {.segment_index = 1}).value();
+    for (const WeightedPair& pair : pairs) {
+      primary_weights[pair.primary] += pair.weight;
+      secondary_weights[pair.secondary] += pair.weight;
+    }
+    EXPECT_EQ(primary_weights.size(), server_count);
+    EXPECT_EQ(primary_weights, secondary_weights);
+    EXPECT_EQ(PlaceSegment(map_, statuses_, {.segment_index = 0})->size(), 1);
+  }
+}
+
 TEST_F(PlacementTest, EqualDisksFormPerfectMatchingsFromBoundedGroups) {
   for (const auto [server_count, slot_count, servers_per_rack] :
        {std::array{64U, 1U, 1U}, {4U, 24U, 1U}, {64U, 6U, 16U}, {2U, 1U, 1U}}) {
