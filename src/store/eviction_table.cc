@@ -53,7 +53,7 @@ uint64_t EvictionTable::DropExtents(const ObjectId& object, ByteRange range, Ver
         if (stored.version <= version)
           discard.extents.push_back({part.begin, part.end - part.begin, stored.version});
       });
-  if (!discard.extents.empty()) FAIRFS_CHECK(objects_.ApplyDiscard(discard));
+  if (!discard.extents.empty()) FAIRFS_CHECK(objects_.ApplyDiscard(discard, /*is_eviction=*/true));
   return end;
 }
 

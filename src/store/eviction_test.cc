@@ -41,6 +41,28 @@ TEST_F(StoreEvictionTest, DropsOnlyOlderExtentsOfItsRangeAndIgnoresTheirReturn) 
   }
 }
 
+// Four files share each zone, and migrate one after the other while the next four are written.
+TEST(StoreTurnoverTest, EvictedZonesAreReusedWithoutCleaning) {
+  constexpr uint64_t kFileCount = 4;
+  constexpr uint64_t kFileSize = 4 * kMiB;
+  constexpr uint64_t kLength = 64 * kKiB;
+  StoreHarness harness(64 * kMiB);
+  ASSERT_OK(harness.Open());
+  harness.store->SetSpareTime(true);
+  uint64_t sequence = 0;
+  for (uint64_t round = 1; round <= 20; ++round) {
+    for (uint64_t offset = 0; offset < kFileSize; offset += kLength) {
+      for (uint64_t file = 0; file < kFileCount; ++file)
+        ASSERT_OK(harness.Write({GroupId{1}, FileId{round * kFileCount + file}}, {offset, kLength, MakeVersion(++sequence)}));
+      if (offset % (kFileSize / kFileCount) != 0) continue;
+      const ObjectId object{GroupId{1}, FileId{(round - 1) * kFileCount + offset / (kFileSize / kFileCount)}};
+      ASSERT_OK(harness.Append(EvictExtentsRecord{object, {{0, kFileSize}, MakeVersion(sequence), BaseId{round}, kFileSize}}));
+    }
+  }
+  // Only index pages are left to move.
+  EXPECT_LT(harness.scheduler->read_bytes[kCleanJob], sequence * kLength / 100);
+}
+
 TEST_F(StoreEvictionTest, LaterTruncationEndsTheRetainedDataEnd) {
   ASSERT_OK(Append(MakeEviction(5, 7, kMiB + 200)));
   ASSERT_OK(Write(kObject, {kMiB + 200, kMaxFileSize - kMiB - 200, MakeVersion(6), true}));

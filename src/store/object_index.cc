@@ -288,10 +288,14 @@ bool ObjectIndex::ApplyPartOfHole(const WriteRecord& record, uint64_t& offset) {
   return false;
 }
 
-Result<void> ObjectIndex::ApplyDiscard(const DiscardRecord& record) {
+Result<void> ObjectIndex::ApplyDiscard(const DiscardRecord& record, bool is_eviction) {
   if (!directory_.rows().contains(record.object)) return {};
   return ModifyObject(record.object, 0, [&](ExtentMap& extents, UsageObserver observer) {
-    for (const Extent& extent : record.extents) extents.Discard(extent, observer);
+    const auto release = [&](uint64_t address, int64_t delta) {
+      if (is_eviction) zones_.RecordEviction(context_.geometry.GetZone(address));
+      observer(address, delta);
+    };
+    for (const Extent& extent : record.extents) extents.Discard(extent, release);
   });
 }
 

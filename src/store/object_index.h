@@ -76,7 +76,7 @@ class ObjectIndex {
   // Applies part of a hole of `record` that covers very many extents, from `offset` on, and advances
   // `offset`. Returns false once ApplyWrite has little left to remove.
   bool ApplyPartOfHole(const WriteRecord& record, uint64_t& offset);
-  Result<void> ApplyDiscard(const DiscardRecord& record);
+  Result<void> ApplyDiscard(const DiscardRecord& record, bool is_eviction = false);
   void ApplyRelocation(const ObjectId& object, std::span<const Move> moves,
                        std::span<const DiskRange> ranges);
   // Makes the next checkpoint write the page again, which frees what it occupies in `zone`.

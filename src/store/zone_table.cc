@@ -129,7 +129,7 @@ void ZoneTable::FreeUnpinnedZones() {
   });
 }
 
-std::optional<uint32_t> ZoneTable::SelectVictim(uint64_t max_live_bytes, uint64_t page_range_overhead) const {
+std::optional<uint32_t> ZoneTable::SelectVictim(uint64_t max_live_bytes, uint64_t page_range_overhead, bool is_needed) const {
   const auto zone_size = static_cast<double>(geometry_.zone_size);
   // The most zones that the log could fill before it needs a given one again.
   const double max_age = std::max(1.0, static_cast<double>(zones_.size()) - total_live_bytes_ / zone_size);
@@ -138,7 +138,7 @@ std::optional<uint32_t> ZoneTable::SelectVictim(uint64_t max_live_bytes, uint64_
   for (uint32_t index = 0; index < zones_.size(); ++index) {
     const Zone& zone = zones_[index];
     if (zone.state != State::kClosed || zone.has_checkpoint || zone.live_bytes == 0 ||
-        zone.live_bytes > max_live_bytes) {
+        zone.live_bytes > max_live_bytes || (zone.has_evictions && !is_needed)) {
       continue;
     }
     const double copy_fraction = (zone.live_bytes + zone.page_range_count * page_range_overhead) / zone_size;

@@ -20,6 +20,7 @@ class ZoneTable {
   void AddPageRanges(uint32_t zone, int64_t delta) { zones_[zone].page_range_count += delta; }
   // Reports that the zone has lost bytes to the deletion of an object.
   void RecordDeletion(uint32_t zone) { zones_[zone].has_deletions = true; }
+  void RecordEviction(uint32_t zone) { zones_[zone].has_deletions = zones_[zone].has_evictions = true; }
   uint64_t GetLiveBytes(uint32_t zone) const { return zones_[zone].live_bytes; }
   // The zone is not reused while a copy of the result exists.
   const std::shared_ptr<void>& GetPin(uint32_t zone);
@@ -51,8 +52,8 @@ class ZoneTable {
   uint64_t GetPinnedBytes() const { return released_zones_.size() * geometry_.zone_size; }
   // Returns the zone that is best to clean among the closed ones with 1 to `max_live_bytes` live bytes,
   // except those of the checkpoint. Moving a page's range takes `page_range_overhead` more bytes than it has.
-  // See journal/cleaner.md.
-  std::optional<uint32_t> SelectVictim(uint64_t max_live_bytes, uint64_t page_range_overhead) const;
+  // Unless `is_needed`, a zone with evictions is left to the migration. See journal/cleaner.md.
+  std::optional<uint32_t> SelectVictim(uint64_t max_live_bytes, uint64_t page_range_overhead, bool is_needed) const;
 
  private:
   enum class State : uint8_t { kFree, kOpen, kClosed, kReleased };
@@ -64,6 +65,7 @@ class ZoneTable {
     State state = State::kClosed;
     bool has_checkpoint = false;
     bool has_deletions = false;  // Since it was last free.
+    bool has_evictions = false;  // Likewise.
     std::shared_ptr<void> pin;
 
     bool IsEmpty() const { return state == State::kClosed && live_bytes == 0; }
