@@ -33,12 +33,16 @@ bool IsRetired(const SegmentBases& segment, GroupId group, uint64_t offset) {
          FindReopening(*base, group, offset) == nullptr;
 }
 
-bool MayHaveLostWrites(const SegmentBases& segment, GroupId group, uint64_t offset, uint64_t lost_version) {
-  const BaseRecord* base = FindBase(segment, offset);
-  if (lost_version == 0 || base == nullptr) return false;
-  if (!IsBelowRetiredEnd(*base, offset)) return base->map_version <= lost_version;
-  const BaseReopening* reopening = FindReopening(*base, group, offset);
+bool MayHaveLostWrites(const BaseRecord& base, GroupId group, uint64_t offset, uint64_t lost_version) {
+  if (lost_version == 0) return false;
+  if (!IsBelowRetiredEnd(base, offset)) return base.map_version <= lost_version;
+  const BaseReopening* reopening = FindReopening(base, group, offset);
   return reopening != nullptr && reopening->map_version <= lost_version;
+}
+
+void DistrustBase(BaseRecord& base, uint64_t offset) {
+  base.map_version = 0;
+  base.retired_end = std::min(base.retired_end, offset);
 }
 
 bool ReopenBase(SegmentBases& segment, GroupId group, uint64_t offset, uint64_t map_version,

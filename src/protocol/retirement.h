@@ -15,8 +15,14 @@ namespace fairfs {
 bool IsWritable(const SegmentBases& segment, GroupId group, uint64_t offset);
 // True if `group` had no data of the unit when the leader had this copy of `segment`.
 bool IsRetired(const SegmentBases& segment, GroupId group, uint64_t offset);
-// True if `group`, with this GroupInfo::lost_version, may have lost a write that the unit's base lacks.
-bool MayHaveLostWrites(const SegmentBases& segment, GroupId group, uint64_t offset, uint64_t lost_version);
+// True if `group`, with this GroupInfo::lost_version, may have lost a write that the unit's `base` lacks. If
+// that holds for any unit of the group, it holds for the last one of the base's range.
+bool MayHaveLostWrites(const BaseRecord& base, GroupId group, uint64_t offset, uint64_t lost_version);
+
+// In the lost ranges of a file, every group counts as having at least this `lost_version`.
+inline constexpr uint64_t kRestoreLossVersion = 1;
+// Records that a restore may have lost writes that `base` lacks from `offset` on.
+void DistrustBase(BaseRecord& base, uint64_t offset);
 
 // Makes the unit writable unless `group` is one of the sorted `closed_groups`. Returns whether that has
 // changed `segment`. A base's first reopening begins at the unit, so appends leave the earlier data retired.
