@@ -4,7 +4,10 @@
 #include "metadata/migration_table.h"
 #include "metadata/operations.h"
 #include "metadata/paths.h"
+#include "metadata/restore_auditor.h"
 #include "protocol/pools.h"
+#include "protocol/retirement.h"
+#include "replication/group_recovery.h"
 
 namespace fairfs {
 namespace {
@@ -58,6 +61,25 @@ Result<std::vector<DiskId>> ListChunkDisks(const ClusterMap& map, const BaseReco
   return disks;
 }
 
+// A new base must not pass off old bytes for a lost write, or replace one that outlives a lost group.
+Result<void> CheckGroups(const ClusterMap& map, const AttemptTarget& target, const BaseRecord& base) {
+  const bool has_lost_range = std::ranges::any_of(
+      target.inode.lost_ranges, [&](ByteRange range) { return AreOverlapping(range, base.range); });
+  for (const GroupId id : ListRangeGroups(target.layout, base.range)) {
+    const GroupInfo& group = map.groups[id.value];
+    if (IsWaiting(map.disks, group) || group.lost_version >= base.map_version)
+      return MakeError(ErrorCode::kWouldBlock, "group {} is unavailable or has just been lost", id);
+    const uint64_t lost_version = std::max(group.lost_version, has_lost_range ? kRestoreLossVersion : 0);
+    for (const BaseRecord& old : target.layout.bases.bases) {
+      if (AreOverlapping(old.range, base.range) && MayHaveLostWrites(old, id, old.range.end - 1, lost_version)) {
+        return MakeError(ErrorCode::kUnsupported, "group {} may have lost writes to file {} from offset {} on", id,
+                         target.inode.GetId(), old.range.begin);
+      }
+    }
+  }
+  return {};
+}
+
 // A move may have added groups since the snapshots. They drop nothing, but must refuse layouts without the
 // base.
 void AddMissingObjects(AttemptRecord& attempt, const SegmentLayout& layout) {
@@ -88,6 +110,8 @@ Result<CodeTableId> ChooseCodeTable(const ClusterMap& map, const Inode& inode) {
 Result<BaseId> Execute(Operation& operation, const BeginAttemptRequest& request) {
   FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation));
   Transaction& transaction = operation.transaction;
+  if (!operation.auditor.MayBeginAttempts())
+    return MakeError(ErrorCode::kWouldBlock, "the disks' chunks have not been listed since the restore");
   AttemptRecord attempt = request.attempt;
   Result<AttemptTarget> target = LoadTarget(transaction, attempt);
   FAIRFS_RETURN_IF_ERROR(target);
@@ -107,6 +131,7 @@ Result<BaseId> Execute(Operation& operation, const BeginAttemptRequest& request)
   if (target->inode.IsSizeExact()) base.modification_time = target->inode.attributes.modification_time;
   FAIRFS_RETURN_IF_ERROR(ValidateAttempt(attempt, target->inode.segment_size));
   FAIRFS_RETURN_IF_ERROR(ListChunkDisks(operation.cluster.map(), base));
+  FAIRFS_RETURN_IF_ERROR(CheckGroups(operation.cluster.map(), *target, base));
   FAIRFS_RETURN_IF_ERROR(AddBase(target->layout.bases, base));
   const std::vector<GroupId> groups = ListLayoutGroups(target->layout);
   if (base.end != base.range.end ||
@@ -115,7 +140,7 @@ Result<BaseId> Execute(Operation& operation, const BeginAttemptRequest& request)
                      base.end, base.range.end);
   }
   // Stored zeros would stand for a hole that an append is about to fill, or for data that a restore has lost.
-  if (!base.has_exact_holes && (target->inode.writer_count != 0 || !target->inode.lost_ranges.empty())) {
+  if (!base.has_exact_holes && (target->inode.writer_count != 0 || target->inode.append_floor || !target->inode.lost_ranges.empty())) {
     return MakeError(ErrorCode::kUnsupported,
                      "segment {} of file {} has more than {} holes, and the file has a writer or lost ranges",
                      attempt.segment, attempt.file, kMaxDataRangeCount);
@@ -146,6 +171,7 @@ Result<EmptyReply> Execute(Operation& operation, const CommitAttemptRequest& req
   const auto get_incarnation = [&](DiskId disk) { return map.disks[disk.value].incarnation; };
   if (!std::ranges::equal(*disks, request.incarnations, {}, get_incarnation))
     return MakeError(ErrorCode::kWouldBlock, "a disk of attempt {} has restarted", request.attempt);
+  FAIRFS_RETURN_IF_ERROR(CheckGroups(map, *target, attempt->base));
   Result<std::vector<BaseRecord>> replaced = AddBase(target->layout.bases, attempt->base);
   FAIRFS_RETURN_IF_ERROR(replaced);
   for (BaseRecord& base : *replaced)

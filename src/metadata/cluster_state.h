@@ -33,6 +33,8 @@ class ClusterState {
   Result<void> AcceptChunkLoss(const std::vector<DiskId>& lost_disks);
   // Must precede the logging of an attempt or a base that uses the table. See CodeSetTable::is_used.
   void MarkCodeTableUsed(CodeTableId id);
+  // `changes` are from replication/chunk_adoption.h.
+  void AdoptChunks(ClusterMapUpdate changes) { SubmitChanges(std::move(changes)); }
   StripeHealth GetStripeHealth() const { return code_sets_.GetHealth(); }
 
   Result<void> ValidatePolicy(const LayoutPolicy& policy) const;

@@ -89,8 +89,12 @@ void EvictionSender::EndAttempt(const AttemptId& id, uint64_t retired_end) {
   std::optional<SegmentLayout> layout =
       inode ? LoadSegment(transaction, *inode, id.segment.index) : std::nullopt;
   if (layout) {
+    // An object that was lost meanwhile is empty too.
+    const auto is_lost = [&](const ObjectSnapshot& object) {
+      return map_.groups[object.group.value].lost_version >= attempt->base.map_version;
+    };
     for (BaseRecord& base : layout->bases.bases) {
-      if (base.id == id.base) base.retired_end = retired_end;
+      if (base.id == id.base && std::ranges::none_of(attempt->objects, is_lost)) base.retired_end = retired_end;
     }
     StoreSegment(transaction, *inode, *layout);
   }

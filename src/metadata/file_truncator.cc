@@ -164,7 +164,8 @@ void FileTruncator::TruncateIfUnused(const ObjectId& object) {
   if (!inode || inode->segment_size == 0) return;
   for (const SegmentLayout& layout : LoadSegments(transaction, *inode, object.segment,
                                                   uint64_t{object.segment} + 1, 1, ScanOrder::kAscending)) {
-    if (std::ranges::count(ListLayoutGroups(layout), object.group) != 0) return;
+    // Its data tells the audit that a base of the segment may be out of date.
+    if (inode->NeedsAudit() || std::ranges::count(ListLayoutGroups(layout), object.group) != 0) return;
   }
   if (transaction.IsAborted()) return;
   // The restore of a later backup, which has the segment, takes this generation for a lost one.

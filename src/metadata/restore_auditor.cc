@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "common/concurrent_loop.h"
+#include "metadata/base_auditor.h"
 #include "metadata/deletion_witnesses.h"
 #include "metadata/inodes.h"
 
@@ -14,9 +15,9 @@ constexpr Duration kPassDelay = 10s;
 constexpr size_t kMaxBackgroundAuditCount = 128;
 constexpr size_t kSegmentsPerStep = 32;
 constexpr size_t kQueryConcurrency = 32;
+constexpr size_t kSegmentConcurrency = 4;
 constexpr Duration kQueryTimeout = 2s;
 constexpr Duration kRetryDelay = 200ms;
-constexpr size_t kMaxLostRangeCount = 64;
 constexpr size_t kErasuresPerStep = 1024;
 // A restore raises a generation by 2^20 for each second since the last one, and a truncation or move by one.
 constexpr uint64_t kMinRestoreGenerationGap = 1 << 19;
@@ -48,7 +49,7 @@ bool HasUnitBelowSize(const Inode& inode, const SegmentLayout& layout, GroupId g
 
 }  // namespace
 
-RestoreAuditor::RestoreAuditor(SpeculativeState& state, Transport& transport, const ClusterState& cluster,
+RestoreAuditor::RestoreAuditor(SpeculativeState& state, Transport& transport, ClusterState& cluster,
                                const LogTrimmer& trimmer, ObjectReclaimer& reclaimer, Observer on_finished)
     : state_(state),
       transport_(transport),
@@ -58,10 +59,15 @@ RestoreAuditor::RestoreAuditor(SpeculativeState& state, Transport& transport, co
       on_finished_(std::move(on_finished)) {
   Transaction transaction(state_);
   if (!LoadCounters(transaction).needs_audit) return;
+  bases_ = std::make_unique<BaseAuditor>(state, transport, cluster);
   unscanned_inodes_ = MakePrefixRange(MakeKey(Table::kInode));
   lifetime_.SchedulePeriodically(state_.executor(), kStepInterval,
                                  [this] { unerased_backup_objects_ ? EraseBackupObjects() : AdvancePass(); });
 }
+
+RestoreAuditor::~RestoreAuditor() = default;
+
+bool RestoreAuditor::MayBeginAttempts() const { return !bases_ || bases_->has_adopted_tables(); }
 
 void RestoreAuditor::AdvancePass() {
   const TimePoint now = state_.executor().GetTime();
@@ -143,6 +149,12 @@ void RestoreAuditor::ContinueAudit(FileId file) {
   for (size_t index = 0; index < segments.size(); ++index) {
     audit.allocated_ranges.push_back(GetSegmentRange(segments[index].index, inode->segment_size));
     for (const GroupId group : ListLayoutGroups(segments[index])) objects.emplace_back(index, group);
+    if (segments[index].bases.bases.empty()) continue;
+    if (audit.was_deleted) {
+      BaseAuditor::DistrustBases(transaction, *inode, segments[index]);
+    } else {
+      audit.step_segments[segments[index].index].has_evictions = true;
+    }
   }
   std::map<GroupId, std::vector<DiskId>> witnesses;  // Empty unless an absent object needs one.
   for (const auto& [index, group] : objects) {
@@ -150,6 +162,7 @@ void RestoreAuditor::ContinueAudit(FileId file) {
       witnesses[group] = LoadDeletionWitnesses(transaction, group);
   }
   if (transaction.IsAborted()) return EndAudit(file);
+  transaction.Submit();
   for (std::vector<ByteRange>* ranges : {&audit.allocated_ranges, &audit.lost_ranges})
     *ranges = MergeRanges(std::move(*ranges), 0, kMaxLostRangeCount);
 
@@ -183,13 +196,35 @@ void RestoreAuditor::ContinueAudit(FileId file) {
     QueryObject(object, std::max(shared->first.generation, layout.generation),
                 lifetime_.Guard(std::move(record)));
   };
+  const auto end_step = [this, file](const Result<void>& result) {
+    state_.executor().ScheduleAfter(result ? 0s : kRetryDelay, lifetime_.Guard([this, file, has_failed = !result] {
+      has_failed ? EndAudit(file) : ContinueAudit(file);
+    }));
+  };
   RunConcurrentLoop(object_count, kQueryConcurrency, lifetime_.Guard(std::move(query)),
-                    lifetime_.Guard([this, file](const Result<void>& result) {
-                      state_.executor().ScheduleAfter(result ? 0s : kRetryDelay,
-                                                      lifetime_.Guard([this, file, has_failed = !result] {
-                                                        has_failed ? EndAudit(file) : ContinueAudit(file);
-                                                      }));
+                    lifetime_.Guard([this, file, end_step](const Result<void>& result) {
+                      result ? AuditBases(file, end_step) : end_step(result);
                     }));
+}
+
+void RestoreAuditor::AuditBases(FileId file, Callback<void> done) {
+  std::vector<std::pair<uint32_t, MigratedSegment>> segments;
+  for (const auto& [index, segment] : std::exchange(audits_.at(file).step_segments, {})) {
+    if (segment.has_evictions && bases_) segments.emplace_back(index, segment);
+  }
+  const size_t count = segments.size();
+  auto audit_segment = [this, file, segments = std::move(segments)](size_t position, Callback<void> next) {
+    const auto& [index, segment] = segments[position];
+    bases_->AuditSegment({file, index, audits_.at(file).generation.value_or(0), segment.has_lost_generation},
+                         [this, file, correction = segment.digest_correction, next = std::move(next)](const Result<AuditedBases>& bases) mutable {
+      if (!bases) return next(ForwardError(bases));
+      Audit& audit = audits_.at(file);
+      audit.base_data_end = std::max(audit.base_data_end, bases->data_end);
+      if (bases->is_unchanged) audit.digest += correction;
+      next({});
+    });
+  };
+  RunConcurrentLoop(count, kSegmentConcurrency, std::move(audit_segment), std::move(done));
 }
 
 void RestoreAuditor::QueryObject(const ObjectId& object, uint64_t generation, Callback<DataEndReply> done) {
@@ -228,6 +263,11 @@ void RestoreAuditor::RecordObject(const Inode& inode, const SegmentLayout& layou
     audit.lost_ranges.push_back(GetSegmentRange(layout.index, inode.segment_size));
   audit.data_end = std::max(audit.data_end, reply.data_end);
   if (reply.data_end != 0) audit.digest += reply.digest;
+  MigratedSegment& segment = audit.step_segments[layout.index];
+  segment.has_lost_generation |= is_lost;
+  segment.has_evictions |= reply.has_evictions;
+  if (reply.has_evictions && reply.data_bytes == 0 && reply.data_end != 0 && reply.data_end == backup.data_end && !is_lost)
+    segment.digest_correction += backup.digest - reply.digest;
   // A later truncation or mark creates objects too.
   audit.has_object |= reply.data_end != 0 || (!reply.is_absent && !is_lost && !inode.has_restored_truncation);
   // The backup already reflects a deletion that an earlier restore has undone.
@@ -239,6 +279,8 @@ void RestoreAuditor::RecordObject(const Inode& inode, const SegmentLayout& layou
 
 void RestoreAuditor::ApplyAudit(Transaction& transaction, Inode& inode, Audit audit) {
   FileAttributes& attributes = inode.attributes;
+  // An adopted base does not know a later truncation, and an append must not find data past the size.
+  audit.data_end = std::max(audit.data_end, audit.base_data_end);
   // The inode's sum includes the objects that an earlier restore has left outside the layout.
   if (inode.backup_id && inode.backup_digest != 0) inode.backup_digest = audit.backup_digest;
   const bool has_new_digest = inode.backup_digest.value_or(audit.digest) != audit.digest;

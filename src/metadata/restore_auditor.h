@@ -16,22 +16,35 @@
 
 namespace fairfs {
 
+class BaseAuditor;
+
 class RestoreAuditor {
  public:
   using Observer = absl::AnyInvocable<void(FileId)>;
 
   // `on_finished` runs when an audit has been submitted or has failed.
-  RestoreAuditor(SpeculativeState& state, Transport& transport, const ClusterState& cluster,
+  RestoreAuditor(SpeculativeState& state, Transport& transport, ClusterState& cluster,
                  const LogTrimmer& trimmer, ObjectReclaimer& reclaimer, Observer on_finished);
+  ~RestoreAuditor();
 
+  // False until the code tables have the sets of the chunks that the backup lacks.
+  bool MayBeginAttempts() const;
   // Has no effect if the audit of `file` is in progress.
   void StartAudit(FileId file);
 
  private:
+  struct MigratedSegment {
+    bool has_lost_generation = false;
+    bool has_evictions = false;
+    // Gives the emptied objects their digests from the backup, if their bases have the same contents.
+    uint64_t digest_correction = 0;
+  };
+
   struct Audit {
     std::optional<uint64_t> generation;  // Of the inode, at the first step.
     uint64_t next_index = 0;             // Of the first segment that has not been queried.
-    uint64_t data_end = 0;
+    uint64_t data_end = 0;       // Of the objects.
+    uint64_t base_data_end = 0;
     uint64_t digest = 0;         // See DataDigests.
     uint64_t backup_digest = 0;  // The same sum over the BackupObjectRecords of the queried objects.
     bool has_object = false;     // One that may be from before the backup.
@@ -40,6 +53,7 @@ class RestoreAuditor {
     bool was_deleted = false;  // The second pass over the segments, which marks the objects, has begun.
     std::vector<ByteRange> allocated_ranges;
     std::vector<ByteRange> lost_ranges;
+    std::map<uint32_t, MigratedSegment> step_segments;  // By index. Those whose bases are yet to be audited.
   };
 
   // Starts the audits of one page of inodes.
@@ -47,6 +61,7 @@ class RestoreAuditor {
   // Erases one page of Table::kBackupObject. After the last, clears Counters::needs_audit.
   void EraseBackupObjects();
   void ContinueAudit(FileId file);
+  void AuditBases(FileId file, Callback<void> done);
   void QueryObject(const ObjectId& object, uint64_t generation, Callback<DataEndReply> done);
   static void RecordObject(const Inode& inode, const SegmentLayout& layout, const DataEndReply& reply,
                            const BackupObjectRecord& backup, Audit& audit);
@@ -59,6 +74,7 @@ class RestoreAuditor {
   const LogTrimmer& trimmer_;
   ObjectReclaimer& reclaimer_;
   Observer on_finished_;
+  std::unique_ptr<BaseAuditor> bases_;  // Present if the term began with unaudited files.
   std::map<FileId, Audit> audits_;
   std::optional<KeyRange> unscanned_inodes_;         // Absent unless Counters::needs_audit is set.
   std::optional<KeyRange> unerased_backup_objects_;  // Absent until the last pass has ended.

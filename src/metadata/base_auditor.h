@@ -1,0 +1,56 @@
+// Gives a restored segment the bases that its objects rely on. See journal/migration-restore.md.
+#pragma once
+
+#include "metadata/inodes.h"
+#include "metadata/restored_chunks.h"
+
+namespace fairfs {
+
+inline constexpr size_t kMaxLostRangeCount = 64;  // Of one file.
+
+struct SegmentAudit {
+  FileId file;
+  uint32_t index = 0;
+  uint64_t generation = 0;           // Of the file. Nothing is changed in another.
+  bool has_lost_generation = false;  // An object was sealed or truncated after the backup.
+};
+
+struct AuditedBases {
+  uint64_t data_end = 0;
+  bool is_unchanged = false;  // Each was made of the contents that the file had at its modification time.
+};
+
+class BaseAuditor {
+ public:
+  // Starts to list the disks' chunks.
+  BaseAuditor(SpeculativeState& state, Transport& transport, ClusterState& cluster)
+      : state_(state), transport_(transport), cluster_(cluster), chunks_(state, transport, cluster) {}
+
+  // Until then, a new attempt could use the id of a code table that the backup lacks for another code.
+  bool has_adopted_tables() const { return chunks_.has_bases(); }
+
+  // Submits the segment's bases, and adds the evicted ranges that have none to the lost ranges of the inode.
+  // Idempotent. Requires that the segment's groups are active.
+  Coroutine AuditSegment(SegmentAudit audit, Callback<AuditedBases> done);
+
+  // For a file that was deleted after the backup, possibly with writes on top of the bases of `layout`.
+  static void DistrustBases(Transaction& transaction, Inode& inode, SegmentLayout layout);
+
+ private:
+  struct ObjectFindings {
+    std::vector<EvictionRecord> evictions;  // Of all objects.
+    std::vector<ByteRange> extents;         // Cover those of the layout's objects, holes included.
+    std::vector<ByteRange> moved_extents;   // Cover the data in groups to which the layout does not map it.
+  };
+
+  Coroutine InspectObject(ObjectId object, const StripeMap& map, ObjectFindings& findings, Callback<void> done);
+  AuditedBases ApplyFindings(Transaction& transaction, Inode& inode, SegmentLayout layout, const ObjectFindings& findings);
+
+  SpeculativeState& state_;
+  Transport& transport_;
+  ClusterState& cluster_;
+  RestoredChunks chunks_;
+  Lifetime lifetime_;
+};
+
+}  // namespace fairfs

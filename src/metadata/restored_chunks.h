@@ -1,0 +1,63 @@
+// Finds what migrations have written since a restored backup was made. Runs on the leader, and holds only soft
+// state. See journal/migration-restore.md.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+#include <set>
+
+#include "common/coroutine.h"
+#include "metadata/cluster_state.h"
+#include "protocol/chunk_messages.h"
+#include "replication/chunk_adoption.h"
+
+namespace fairfs {
+
+class RestoredChunks {
+ public:
+  // Starts to list the disks once the restore is attached.
+  RestoredChunks(SpeculativeState& state, Transport& transport, ClusterState& cluster);
+
+  // True once FindBases is complete, and the code tables have the sets of those bases.
+  bool has_bases() const { return has_bases_; }
+  // Returns the bases that are not in the segment's layout, if the file awaited its audit.
+  std::vector<const FoundBase*> FindBases(FileId file, uint32_t segment) const;
+  // Returns the groups that store data of a segment that has such bases, once all groups have been listed.
+  std::optional<std::vector<GroupId>> FindGroupsWithData(FileId file, uint32_t segment) const;
+
+ private:
+  struct Segment {
+    std::vector<const FoundBase*> bases;
+    std::set<GroupId> groups_with_data;
+  };
+
+  Coroutine Run();
+  bool HaveEnoughDisksAnswered() const;
+  Coroutine ListChunks(DiskId disk, Callback<void> done);
+  // Returns false if the metadata could not be read.
+  bool RecordChunks(DiskId disk, const std::vector<ChunkSummary>& chunks);
+  Coroutine DescribeBase(FoundBase& found, Callback<void> done);
+  Coroutine ListObjects(GroupId group, Callback<void> done);
+
+  template <typename Request>
+  auto AwaitReply(DiskId disk, const Request& request);
+  // Runs `step` for each index below `count`, and ignores its failures.
+  template <typename Step>
+  auto AwaitLoop(size_t count, const Step& step);
+  auto AwaitRetryDelay();
+
+  SpeculativeState& state_;
+  Transport& transport_;
+  ClusterState& cluster_;
+  std::set<DiskId> listed_disks_;
+  absl::flat_hash_set<BaseId> ignored_bases_;
+  std::map<BaseId, FoundBase> bases_;
+  absl::flat_hash_map<std::pair<FileId, uint32_t>, Segment> segments_;
+  bool has_bases_ = false;
+  bool has_objects_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace fairfs
