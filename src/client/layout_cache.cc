@@ -160,7 +160,7 @@ GetSegmentsRequest LayoutCache::BuildRequest(const LayoutDemand& demand) const {
   GetSegmentsRequest request{.file = demand.handle->file(),
                              .first_index = demand.index,
                              .allocate = demand.write_size != 0,
-                             .write_size = demand.write_size};
+                             .write_size = demand.write_size, .write_offset = demand.write_offset};
   if (!request.allocate) {
     request.first_index = AlignDown(demand.index, kMaxSegmentsPerRequest);
     request.count = kMaxSegmentsPerRequest;
@@ -194,7 +194,8 @@ void LayoutCache::HandleReply(const GetSegmentsRequest& request, const HandleSta
     const bool is_covered = waiter.precedes_request && demand.index >= request.first_index &&
                             demand.index - request.first_index < request.count;
     const bool needs_allocation = demand.write_size != 0;
-    if (layouts_.contains(demand.index) && (!demand.must_be_fresh || (is_current && is_covered))) {
+    const bool is_fresh = is_current && is_covered && (!demand.write_offset || request.write_offset);
+    if (layouts_.contains(demand.index) && (!demand.must_be_fresh || is_fresh)) {
       completions.emplace_back(std::move(waiter.done), true);
     } else if (is_current && is_covered && !needs_allocation) {
       completions.emplace_back(std::move(waiter.done), false);

@@ -18,6 +18,7 @@ struct LayoutDemand {
   uint32_t index = 0;
   uint64_t write_size = 0;     // If not zero, a missing segment is allocated for writes of this size.
   bool must_be_fresh = false;  // Only a request that follows the demand satisfies it.
+  std::optional<uint64_t> write_offset;  // See GetSegmentsRequest.
 };
 
 // Has at most one request in flight.

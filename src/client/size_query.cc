@@ -40,6 +40,8 @@ class SizeQuery : public std::enable_shared_from_this<SizeQuery> {
       return position_ < request_.count ? Finish() : FetchSegments(view_.segments.back().index);
     }
     const SegmentLayout& layout = view_.segments[position_++];
+    // The objects keep this end too, unless their group has been lost.
+    for (const BaseRecord& base : layout.bases.bases) data_end_ = std::max(data_end_, GetBaseDataEnd(base));
     const std::vector<GroupId> groups = ListLayoutGroups(layout);
     pending_count_ = groups.size();
     for (const GroupId group : groups) {

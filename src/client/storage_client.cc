@@ -24,6 +24,7 @@ constexpr Duration kChannelLifetime = 10s;
 constexpr Duration kBottleneckLifetime = 2s;
 constexpr uint64_t kInitialWindowBytes = 16 * kMiB;
 constexpr uint32_t kMaxCorruptionCount = 4;
+constexpr Duration kLayoutCheckInterval = 1s;  // For a read of a group that is down.
 // The servers of a first map that follows the leader's time this soon have had heartbeat replies from that
 // leader.
 constexpr Duration kMaxFirstMapDelay = 2s;
@@ -37,6 +38,14 @@ bool IsTransient(ErrorCode code) {
 
 bool IsSmallRead(const StorageRequest& request) {
   return request.streaming_unit == 0 && request.length <= kMinStripeUnit;
+}
+
+// A group that is down cannot tell a reader that its data has migrated.
+bool MayNeedNewerBase(const ClusterMap& map, const StorageRequest& request) {
+  const GroupInfo* group = map.FindGroup(request.target.object.group);
+  const auto is_up = [&](const GroupMember& member) { return map.disks[member.disk.value].is_up; };
+  return request.kind == RequestKind::kRead && group != nullptr && std::ranges::none_of(group->members, is_up) &&
+         std::ranges::any_of(map.code_tables, &CodeSetTable::is_used);
 }
 
 }  // namespace
@@ -576,11 +585,14 @@ void StorageClient::CheckRequests() {
     map_cache_.Poll(requests_.begin()->second->request.target.object.group, kMapPollInterval);
   }
   std::vector<uint64_t> expired_ids;
+  std::vector<uint64_t> unreachable_ids;
   for (const auto& [id, pending] : requests_) {
     if (HasExpired(*pending, now)) {
       expired_ids.push_back(id);
       continue;
     }
+    if (now - pending->submit_time >= kLayoutCheckInterval && MayNeedNewerBase(map_cache_.map(), pending->request))
+      unreachable_ids.push_back(id);
     if (pending->state == State::kInFlight && pending->request.kind == RequestKind::kRead)
       HedgeIfLate(*pending, now);
     if (now - pending->submit_time >= kSlowRequestAge) RelayIfUnreachable(*pending, now);
@@ -595,6 +607,10 @@ void StorageClient::CheckRequests() {
                                                 : fmt::format("group {}", request.target.object.group),
         request.target.disk, pending.last_failure.empty() ? "no reply" : pending.last_failure);
     CompleteRequest(pending, request.deadline.MakeExpiryError(pending.MayHaveTakenEffect(), cause));
+  }
+  for (const uint64_t id : unreachable_ids) {
+    if (PendingRequest* pending = FindRequest(id))
+      CompleteRequest(*pending, MakeError(ErrorCode::kStaleGeneration, "every member of the group is down"));
   }
   if (now - purge_time_ >= kChannelLifetime) {
     purge_time_ = now;

@@ -7,6 +7,7 @@
 #include "client/unit_read.h"
 #include "common/backoff.h"
 #include "protocol/migration.h"
+#include "protocol/retirement.h"
 
 namespace fairfs {
 namespace {
@@ -35,11 +36,14 @@ struct Piece {
   WriteIdentity write;
   GroupId written_group;
   uint64_t written_generation = 0;
+  BaseId written_base;  // What that attempt named. A later base may have the write, or may not be reopened.
+  uint64_t written_layout_version = 0;
   bool is_stored = false;      // In `written_group`, whose reply had WriteReply::may_have_moved.
   Version version_limit;       // In `written_group`, for a write with a condition.
   bool replaces_tail = false;  // It has met data, and HeadFirstWrite::may_replace_tail applies.
 
   uint64_t GetEnd() const { return offset + length; }
+  bool IsRetryIn(GroupId group) const { return write.sequence != 0 && group == written_group; }
 };
 
 class Transfer : public std::enable_shared_from_this<Transfer> {
@@ -225,12 +229,15 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     if (map == nullptr)
       return ResolveLayout(TakePiece(GetSegmentRange(index, layouts_.segment_size()).end), index);
 
+    const GroupId group = map->GetGroup(offset);
     const uint32_t unit = map->layout().stripe_unit;
     const Piece piece = TakePiece(AlignDown(offset, unit) + unit);
+    if (is_write_ && !piece.IsRetryIn(group) && !IsWritable(map->layout().bases, group, offset))
+      return ReopenBase(piece, index);
     if (!MayUseHandle()) return RetryWhenConfirmed(piece);
     HandleState& handle = *access_.handle;
     tag_.job = handle.capability().job;
-    SendPiece(piece, {.target = {.object = {map->GetGroup(offset), handle.file(), index},
+    SendPiece(piece, {.target = {.object = {group, handle.file(), index},
                                  .generation = layouts_.GetTargetGeneration(*map),
                                  .capability = handle.capability(),
                                  .stripe_unit = unit,
@@ -244,8 +251,18 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
                       .source = &handle.source()});
   }
 
-  void ResolveLayout(const Piece& piece, uint32_t index) {
-    layouts_.Resolve({access_.handle, index, is_write_ ? piece.extent_length : 0}, deadline_,
+  // The leader leaves the unit closed while its group is unavailable.
+  void ReopenBase(Piece piece, uint32_t index) {
+    if (piece.retry_count++ == 0) return ResolveLayout(piece, index, /*must_be_fresh=*/true);
+    context_.executor.ScheduleAfter(ComputeBackoff(context_.executor, piece.retry_count, 250us, 1s),
+                                    [this, self = shared_from_this(), piece, index] {
+                                      ResolveLayout(piece, index, /*must_be_fresh=*/true);
+                                    });
+  }
+
+  void ResolveLayout(const Piece& piece, uint32_t index, bool must_be_fresh = false) {
+    const std::optional<uint64_t> write_offset = is_write_ ? std::optional(piece.offset) : std::nullopt;
+    layouts_.Resolve({access_.handle, index, is_write_ ? piece.extent_length : 0, must_be_fresh, write_offset}, deadline_,
                      [this, self = shared_from_this(), piece](Result<bool> is_allocated) {
                        if (!is_allocated) return FailPiece(piece, std::move(is_allocated.error()));
                        *is_allocated ? RetryPiece(piece) : HandleHole(piece);
@@ -530,10 +547,39 @@ class WriteTransfer final : public Transfer {
         (piece.known_size_generation != piece.generation || piece.GetEnd() > piece.known_size)) {
       return ClipToSize(piece);
     }
-    if ((ReplacesCachedData() || is_under_lock_ || piece.replaces_tail) &&
-        (piece.write.sequence == 0 || request.target.object.group != piece.written_group))
+    if (piece.IsRetryIn(request.target.object.group)) {
+      request.target.known_base = piece.written_base;
+      request.target.layout_version = piece.written_layout_version;
+    } else if (ReplacesCachedData() || is_under_lock_ || piece.replaces_tail) {
       return QueryVersionLimit(piece, std::move(request));
+    } else if (condition_ && !condition_->may_replace_any_data && HasBaseData(piece) &&
+ (piece.write.sequence == 0 || piece.generation == piece.written_generation)) {
+      return ConfirmBaseConflict(piece, request);
+    }
     SendWrite(piece, std::move(request));
+  }
+
+  // An object does not know which bytes of an evicted range have data.
+  bool HasBaseData(const Piece& piece) const {
+    const std::shared_ptr<const BaseMap> base = access().file->layouts->FindBaseMap(piece.offset);
+    return base && !base->MapFileRange({piece.offset, piece.GetEnd()}).empty();
+  }
+
+  // The data is still there unless a truncation has followed the layout, which the object knows.
+  void ConfirmBaseConflict(const Piece& piece, const StorageRequest& request) {
+    context().storage.Submit(MakeDataEndQuery(request), [this, self = shared_from_this(), piece = piece](
+                                                            const StorageRequest& sent, Result<StorageReply> reply) mutable {
+      if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
+      if (piece.write.sequence != 0) context().storage.EndWrite(std::exchange(piece.write, {}));
+      HandleConflict(piece, {ErrorCode::kAlreadyExists, fmt::format("offset {} of file {} has migrated data", piece.offset, sent.target.object.file)});
+    });
+  }
+
+  static StorageRequest MakeDataEndQuery(const StorageRequest& write) {
+    return {.kind = RequestKind::kDataEnd,
+            .target = write.target,
+            .operation_start_time = write.operation_start_time,
+            .deadline = write.deadline};
   }
 
   // The size never falls within a generation, and the storage servers refuse a piece of an earlier one.
@@ -554,10 +600,7 @@ class WriteTransfer final : public Transfer {
 
   // If the cache is current after the reply, every write that it lacks has at least the reply's version.
   void QueryVersionLimit(Piece piece, StorageRequest request) {
-    StorageRequest query{.kind = RequestKind::kDataEnd,
-                         .target = request.target,
-                         .operation_start_time = request.operation_start_time,
-                         .deadline = request.deadline};
+    StorageRequest query = MakeDataEndQuery(request);
     context().storage.Submit(
         std::move(query), [this, self = shared_from_this(), piece, request = std::move(request)](
                               const StorageRequest& sent, Result<StorageReply> reply) mutable {
@@ -594,6 +637,8 @@ class WriteTransfer final : public Transfer {
     piece.is_stored &= request.target.object.group == piece.written_group;
     piece.written_group = request.target.object.group;
     piece.written_generation = piece.generation;
+    piece.written_base = request.target.known_base;
+    piece.written_layout_version = request.target.layout_version;
     request.kind = RequestKind::kWrite;
     request.write = piece.write;
     request.ignores_lost_locks = append_part_ && append_part_->is_reserved;
@@ -625,25 +670,22 @@ class WriteTransfer final : public Transfer {
     // If no attempt has taken effect or ever will, the next one is a new write.
     if (reply || !piece.write.may_have_taken_effect || RefutesAllAttempts(reply.error().code, piece.write))
       context().storage.EndWrite(std::exchange(piece.write, {}));
-    if (!reply && reply.error().code == ErrorCode::kAlreadyExists && append_part_ &&
-        append_part_->is_repeated)
-      return EndPiece(piece);
-    const bool is_replaceable_tail =
-        head_first_ && head_first_->is_head_written && head_first_->may_replace_tail;
-    if (!reply && reply.error().code == ErrorCode::kAlreadyExists &&
-        (is_under_lock_ || is_replaceable_tail)) {
-      piece.replaces_tail = is_replaceable_tail;
-      const Duration delay = ComputeBackoff(context().executor, piece.retry_count++);
-      context().executor.ScheduleAfter(delay,
-                                       [this, self = shared_from_this(), piece] { RetryPiece(piece); });
-      return;
-    }
+    if (!reply && reply.error().code == ErrorCode::kAlreadyExists) return HandleConflict(piece, std::move(reply.error()));
     if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
     access().handle->RecordWrite(piece.generation, reply->data_end);
     has_taken_effect_ = true;
     if (head_first_) head_first_->is_head_written = true;
     RecordReply();
     EndPiece(piece);
+  }
+
+  // No attempt of `piece` has taken effect, because its range has other data.
+  void HandleConflict(Piece piece, Error error) {
+    if (append_part_ && append_part_->is_repeated) return EndPiece(piece);
+    piece.replaces_tail = head_first_ && head_first_->is_head_written && head_first_->may_replace_tail;
+    if (!is_under_lock_ && !piece.replaces_tail) return FailPiece(piece, std::move(error));
+    const Duration delay = ComputeBackoff(context().executor, piece.retry_count++);
+    context().executor.ScheduleAfter(delay, [this, self = shared_from_this(), piece] { RetryPiece(piece); });
   }
 
   // A demand with a write size is never answered with a hole.

@@ -4,6 +4,7 @@
 
 #include "common/backoff.h"
 #include "protocol/migration.h"
+#include "protocol/retirement.h"
 
 namespace fairfs {
 namespace {
@@ -136,13 +137,26 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
     });
   }
 
+  // The client has the group's map entry of the epoch that has answered, or a later one.
+  bool MayLackWrites() const {
+    if (!base_) return false;
+    const GroupInfo* group = context_.map_cache.map().FindGroup(request_.target.object.group);
+    uint64_t lost_version = group == nullptr ? 0 : group->lost_version;
+    if (std::ranges::any_of(layouts_.lost_ranges(), [this](ByteRange lost) { return AreOverlapping(lost, range_); }))
+      lost_version = std::max(lost_version, kRestoreLossVersion);
+    return MayHaveLostWrites(base_->base(), request_.target.object.group, range_.begin, lost_version);
+  }
+
   void Advance() {
     if (!group_reply_) {
       const Duration wait = context_.executor.GetTime() - start_time_;
       return RunAfter(kGroupWait - std::min(wait, kGroupWait), &UnitRead::CheckWhetherGroupIsEmpty);
     }
     const auto is_in_base = [this](ByteRange range) { return base_ && !base_->MapFileRange(range).empty(); };
-    if (base_data_ && base_data_->has_value()) {
+    if (MayLackWrites() && std::ranges::any_of(group_reply_->unwritten_ranges, is_in_base)) {
+      Finish(MakeError(ErrorCode::kCorrupt, "group {} may have lost a write to offset {} of file {} that followed its migration",
+                       request_.target.object.group, range_.begin, request_.target.object.file));
+    } else if (base_data_ && base_data_->has_value()) {
       Finish(MergeBaseData(range_, std::move(*group_reply_), **base_data_,
                            !base_ || base_->base().has_exact_holes));
     } else if (std::ranges::none_of(group_reply_->unwritten_ranges, is_in_base)) {

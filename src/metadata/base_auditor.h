@@ -3,6 +3,7 @@
 
 #include "metadata/inodes.h"
 #include "metadata/restored_chunks.h"
+#include "protocol/migration.h"
 
 namespace fairfs {
 

@@ -4,6 +4,8 @@
 
 #include "history/checker.h"
 #include "migration/file_migrator.h"
+#include "metadata/issued_numbers.h"
+#include "metadata/peer_messages.h"
 #include "protocol/pools.h"
 #include "protocol/storage_messages.h"
 #include "replication/group_recovery.h"
@@ -124,6 +126,26 @@ Result<void> SimulatedCluster::AcceptLoss(const ClusterMap& map, GroupId id) {
                                                        .group = id,
                                                        .epoch = group.epoch,
                                                        .lost_disks = ListOfflineHolders(map.disks, group)}));
+  return {};
+}
+
+Result<void> SimulatedCluster::RestoreMetadata(MemoryStoreImage backup) {
+  for (StorageHost& host : storage_hosts_) host.Kill();
+  for (MetadataHost& host : metadata_hosts_) {
+    host.Kill();
+    host.image().clear();
+  }
+  for (auto& [key, value] : backup) {
+    Result<std::string> raised = SkipIssuedNumbers(key, value, admin_executor_.GetWallTime());
+    FAIRFS_RETURN_IF_ERROR(raised);
+    value = std::move(*raised);
+  }
+  log_state_ = {.head = {.log_id = random().DrawBits() | 1, .index = 1, .term = random().DrawBits()}, .trimmed_index = 1};
+  backup[std::string(kAppliedPositionKey)] = Encode(AppliedPosition{.log_id = log_state_.head.log_id, .index = 1});
+  metadata_hosts_.front().image() = std::move(backup);
+  for (SimulatedHost* host : hosts_) host->Start();
+  scheduler_.RunFor(10s);
+  FAIRFS_RETURN_IF_ERROR(CallLeader(AttachGroupsRequest{MakeMutationContext()}));
   return {};
 }
 

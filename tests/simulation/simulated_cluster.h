@@ -72,6 +72,8 @@ class SimulatedCluster {
   Result<void> MoveMember(const GroupInfo& group, DiskId member, DiskId replacement);
   // Gives up the disks that are down in `map`.
   Result<void> AcceptLoss(const ClusterMap& map, GroupId id);
+  // Restarts every server with `backup`, an image of a metadata host, and attaches the groups.
+  Result<void> RestoreMetadata(MemoryStoreImage backup);
   Result<void> CreateFile(uint32_t file, const std::optional<LayoutPolicy>& policy = std::nullopt);
   // These do what `fairfs migrate` does, from a host that no fault affects. They need
   // ClusterOptions::migration.
