@@ -160,7 +160,8 @@ GetSegmentsRequest LayoutCache::BuildRequest(const LayoutDemand& demand) const {
   GetSegmentsRequest request{.file = demand.handle->file(),
                              .first_index = demand.index,
                              .allocate = demand.write_size != 0,
-                             .write_size = demand.write_size, .write_offset = demand.write_offset};
+                             .write_size = demand.write_size,
+                             .write_offset = demand.write_offset};
   if (!request.allocate) {
     request.first_index = AlignDown(demand.index, kMaxSegmentsPerRequest);
     request.count = kMaxSegmentsPerRequest;

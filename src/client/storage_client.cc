@@ -44,7 +44,8 @@ bool IsSmallRead(const StorageRequest& request) {
 bool MayNeedNewerBase(const ClusterMap& map, const StorageRequest& request) {
   const GroupInfo* group = map.FindGroup(request.target.object.group);
   const auto is_up = [&](const GroupMember& member) { return map.disks[member.disk.value].is_up; };
-  return request.kind == RequestKind::kRead && group != nullptr && std::ranges::none_of(group->members, is_up) &&
+  return request.kind == RequestKind::kRead && group != nullptr &&
+         std::ranges::none_of(group->members, is_up) &&
          std::ranges::any_of(map.code_tables, &CodeSetTable::is_used);
 }
 
@@ -591,7 +592,8 @@ void StorageClient::CheckRequests() {
       expired_ids.push_back(id);
       continue;
     }
-    if (now - pending->submit_time >= kLayoutCheckInterval && MayNeedNewerBase(map_cache_.map(), pending->request))
+    if (now - pending->submit_time >= kLayoutCheckInterval &&
+        MayNeedNewerBase(map_cache_.map(), pending->request))
       unreachable_ids.push_back(id);
     if (pending->state == State::kInFlight && pending->request.kind == RequestKind::kRead)
       HedgeIfLate(*pending, now);

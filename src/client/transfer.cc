@@ -262,11 +262,12 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
 
   void ResolveLayout(const Piece& piece, uint32_t index, bool must_be_fresh = false) {
     const std::optional<uint64_t> write_offset = is_write_ ? std::optional(piece.offset) : std::nullopt;
-    layouts_.Resolve({access_.handle, index, is_write_ ? piece.extent_length : 0, must_be_fresh, write_offset}, deadline_,
-                     [this, self = shared_from_this(), piece](Result<bool> is_allocated) {
-                       if (!is_allocated) return FailPiece(piece, std::move(is_allocated.error()));
-                       *is_allocated ? RetryPiece(piece) : HandleHole(piece);
-                     });
+    layouts_.Resolve(
+        {access_.handle, index, is_write_ ? piece.extent_length : 0, must_be_fresh, write_offset}, deadline_,
+        [this, self = shared_from_this(), piece](Result<bool> is_allocated) {
+          if (!is_allocated) return FailPiece(piece, std::move(is_allocated.error()));
+          *is_allocated ? RetryPiece(piece) : HandleHole(piece);
+        });
   }
 
   ClientContext& context_;
@@ -553,7 +554,7 @@ class WriteTransfer final : public Transfer {
     } else if (ReplacesCachedData() || is_under_lock_ || piece.replaces_tail) {
       return QueryVersionLimit(piece, std::move(request));
     } else if (condition_ && !condition_->may_replace_any_data && HasBaseData(piece) &&
- (piece.write.sequence == 0 || piece.generation == piece.written_generation)) {
+               (piece.write.sequence == 0 || piece.generation == piece.written_generation)) {
       return ConfirmBaseConflict(piece, request);
     }
     SendWrite(piece, std::move(request));
@@ -568,10 +569,12 @@ class WriteTransfer final : public Transfer {
   // The data is still there unless a truncation has followed the layout, which the object knows.
   void ConfirmBaseConflict(const Piece& piece, const StorageRequest& request) {
     context().storage.Submit(MakeDataEndQuery(request), [this, self = shared_from_this(), piece = piece](
-                                                            const StorageRequest& sent, Result<StorageReply> reply) mutable {
+                                                            const StorageRequest& sent,
+                                                            Result<StorageReply> reply) mutable {
       if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
       if (piece.write.sequence != 0) context().storage.EndWrite(std::exchange(piece.write, {}));
-      HandleConflict(piece, {ErrorCode::kAlreadyExists, fmt::format("offset {} of file {} has migrated data", piece.offset, sent.target.object.file)});
+      HandleConflict(piece, {ErrorCode::kAlreadyExists, fmt::format("offset {} of file {} has migrated data",
+                                                                    piece.offset, sent.target.object.file)});
     });
   }
 
@@ -670,7 +673,8 @@ class WriteTransfer final : public Transfer {
     // If no attempt has taken effect or ever will, the next one is a new write.
     if (reply || !piece.write.may_have_taken_effect || RefutesAllAttempts(reply.error().code, piece.write))
       context().storage.EndWrite(std::exchange(piece.write, {}));
-    if (!reply && reply.error().code == ErrorCode::kAlreadyExists) return HandleConflict(piece, std::move(reply.error()));
+    if (!reply && reply.error().code == ErrorCode::kAlreadyExists)
+      return HandleConflict(piece, std::move(reply.error()));
     if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
     access().handle->RecordWrite(piece.generation, reply->data_end);
     has_taken_effect_ = true;

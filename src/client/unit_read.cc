@@ -142,7 +142,8 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
     if (!base_) return false;
     const GroupInfo* group = context_.map_cache.map().FindGroup(request_.target.object.group);
     uint64_t lost_version = group == nullptr ? 0 : group->lost_version;
-    if (std::ranges::any_of(layouts_.lost_ranges(), [this](ByteRange lost) { return AreOverlapping(lost, range_); }))
+    if (std::ranges::any_of(layouts_.lost_ranges(),
+                            [this](ByteRange lost) { return AreOverlapping(lost, range_); }))
       lost_version = std::max(lost_version, kRestoreLossVersion);
     return MayHaveLostWrites(base_->base(), request_.target.object.group, range_.begin, lost_version);
   }
@@ -154,7 +155,8 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
     }
     const auto is_in_base = [this](ByteRange range) { return base_ && !base_->MapFileRange(range).empty(); };
     if (MayLackWrites() && std::ranges::any_of(group_reply_->unwritten_ranges, is_in_base)) {
-      Finish(MakeError(ErrorCode::kCorrupt, "group {} may have lost a write to offset {} of file {} that followed its migration",
+      Finish(MakeError(ErrorCode::kCorrupt,
+                       "group {} may have lost a write to offset {} of file {} that followed its migration",
                        request_.target.object.group, range_.begin, request_.target.object.file));
     } else if (base_data_ && base_data_->has_value()) {
       Finish(MergeBaseData(range_, std::move(*group_reply_), **base_data_,

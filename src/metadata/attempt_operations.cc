@@ -71,8 +71,10 @@ Result<void> CheckGroups(const ClusterMap& map, const AttemptTarget& target, con
       return MakeError(ErrorCode::kWouldBlock, "group {} is unavailable or has just been lost", id);
     const uint64_t lost_version = std::max(group.lost_version, has_lost_range ? kRestoreLossVersion : 0);
     for (const BaseRecord& old : target.layout.bases.bases) {
-      if (AreOverlapping(old.range, base.range) && MayHaveLostWrites(old, id, old.range.end - 1, lost_version)) {
-        return MakeError(ErrorCode::kUnsupported, "group {} may have lost writes to file {} from offset {} on", id,
+      if (AreOverlapping(old.range, base.range) &&
+          MayHaveLostWrites(old, id, old.range.end - 1, lost_version)) {
+        return MakeError(ErrorCode::kUnsupported,
+                         "group {} may have lost writes to file {} from offset {} on", id,
                          target.inode.GetId(), old.range.begin);
       }
     }
@@ -140,7 +142,8 @@ Result<BaseId> Execute(Operation& operation, const BeginAttemptRequest& request)
                      base.end, base.range.end);
   }
   // Stored zeros would stand for a hole that an append is about to fill, or for data that a restore has lost.
-  if (!base.has_exact_holes && (target->inode.writer_count != 0 || target->inode.append_floor || !target->inode.lost_ranges.empty())) {
+  if (!base.has_exact_holes &&
+      (target->inode.writer_count != 0 || target->inode.append_floor || !target->inode.lost_ranges.empty())) {
     return MakeError(ErrorCode::kUnsupported,
                      "segment {} of file {} has more than {} holes, and the file has a writer or lost ranges",
                      attempt.segment, attempt.file, kMaxDataRangeCount);

@@ -18,7 +18,8 @@ struct Candidate {
 
 template <typename Records>
 bool HasOverlap(const Records& records, ByteRange range) {
-  return std::ranges::any_of(records, [&](const auto& record) { return AreOverlapping(record.range, range); });
+  return std::ranges::any_of(records,
+                             [&](const auto& record) { return AreOverlapping(record.range, range); });
 }
 
 // Returns the highest base to which a part of `range` has been evicted, or 0.
@@ -40,14 +41,16 @@ uint64_t FindFirstCovered(const std::vector<ByteRange>& ranges, ByteRange range)
 
 // An eviction record proves that its base was committed. A base without one may have replaced an older one,
 // whose chunks are then deleted; if it was aborted instead, it is as good as that.
-bool IsAdoptable(const FoundBase& found, const SegmentBases& segment, const std::vector<EvictionRecord>& evictions) {
+bool IsAdoptable(const FoundBase& found, const SegmentBases& segment,
+                 const std::vector<EvictionRecord>& evictions) {
   const BaseRecord& base = found.description.base;
   return FindEvictedBase(evictions, base.range) == base.id ||
          ((HasOverlap(evictions, base.range) || HasOverlap(segment.bases, base.range)) && IsDecodable(found));
 }
 
 // Takes the candidates from the newest down, and skips those below an eviction record or a taken one.
-std::vector<Candidate> SelectBases(std::vector<Candidate> candidates, const std::vector<EvictionRecord>& evictions) {
+std::vector<Candidate> SelectBases(std::vector<Candidate> candidates,
+                                   const std::vector<EvictionRecord>& evictions) {
   std::ranges::sort(candidates, std::greater(), [](const Candidate& candidate) { return candidate.base.id; });
   std::vector<Candidate> selected;
   for (Candidate& candidate : candidates) {
@@ -81,12 +84,14 @@ Coroutine BaseAuditor::AuditSegment(SegmentAudit audit, Callback<AuditedBases> d
     return std::pair(std::move(*inode), std::move(*layout));
   };
   std::optional<StripeMap> map;
-  if (Transaction transaction(state_); auto loaded = load(transaction)) map.emplace(std::move(loaded->second));
+  if (Transaction transaction(state_); auto loaded = load(transaction))
+    map.emplace(std::move(loaded->second));
   // Only a move puts data where the restored layout does not look.
   std::optional<std::vector<GroupId>> groups = std::vector<GroupId>();
   if (audit.has_lost_generation) groups = chunks_.FindGroupsWithData(audit.file, audit.index);
   if (!map || !groups || !chunks_.has_bases())
-    co_return done(MakeError(ErrorCode::kUnavailable, "the disks have not been listed, or file {} has changed", audit.file));
+    co_return done(MakeError(ErrorCode::kUnavailable,
+                             "the disks have not been listed, or file {} has changed", audit.file));
   for (const GroupId group : ListLayoutGroups(map->layout())) {
     if (std::ranges::count(*groups, group) == 0) groups->push_back(group);
   }
@@ -106,7 +111,8 @@ Coroutine BaseAuditor::AuditSegment(SegmentAudit audit, Callback<AuditedBases> d
   done(std::move(audited));
 }
 
-Coroutine BaseAuditor::InspectObject(ObjectId object, const StripeMap& map, ObjectFindings& findings, Callback<void> done) {
+Coroutine BaseAuditor::InspectObject(ObjectId object, const StripeMap& map, ObjectFindings& findings,
+                                     Callback<void> done) {
   const bool is_in_layout = std::ranges::binary_search(ListLayoutGroups(map.layout()), object.group);
   for (uint64_t offset = 0; offset < kMaxFileSize;) {
     const GroupInfo& group = cluster_.committed_map().groups[object.group.value];
@@ -124,7 +130,8 @@ Coroutine BaseAuditor::InspectObject(ObjectId object, const StripeMap& map, Obje
       // Bases begin and end at these bounds.
       const ByteRange range{AlignDown(extent.offset, kMaxStripeUnit), AlignUp(extent.end(), kMaxStripeUnit)};
       if (is_in_layout) findings.extents.push_back(range);
-      if (!extent.is_hole && map.GetGroup(extent.offset) != object.group) findings.moved_extents.push_back(range);
+      if (!extent.is_hole && map.GetGroup(extent.offset) != object.group)
+        findings.moved_extents.push_back(range);
     }
     for (std::vector<ByteRange>* ranges : {&findings.extents, &findings.moved_extents})
       *ranges = MergeRanges(std::move(*ranges), /*max_gap=*/0, kMaxDataRangeCount);
@@ -133,7 +140,8 @@ Coroutine BaseAuditor::InspectObject(ObjectId object, const StripeMap& map, Obje
   done({});
 }
 
-AuditedBases BaseAuditor::ApplyFindings(Transaction& transaction, Inode& inode, SegmentLayout layout, const ObjectFindings& findings) {
+AuditedBases BaseAuditor::ApplyFindings(Transaction& transaction, Inode& inode, SegmentLayout layout,
+                                        const ObjectFindings& findings) {
   const FileId file = inode.GetId();
   const SegmentBases restored = layout.bases;
   // A truncation that the backup had left unfinished has raised the floor above every base.
@@ -144,8 +152,8 @@ AuditedBases BaseAuditor::ApplyFindings(Transaction& transaction, Inode& inode, 
     const BaseRecord& base = found->description.base;
     const CodeSetTable* table = cluster_.map().FindCodeTable(base.sets.table);
     const BaseState state = GetBaseState(transaction, base.id);
-    if (base.id > floor && state != BaseState::kCommitted && state != BaseState::kDeleting && table != nullptr &&
-        table->code == base.code && IsAdoptable(*found, restored, findings.evictions))
+    if (base.id > floor && state != BaseState::kCommitted && state != BaseState::kDeleting &&
+        table != nullptr && table->code == base.code && IsAdoptable(*found, restored, findings.evictions))
       candidates.push_back({base, found});
   }
 
@@ -166,7 +174,8 @@ AuditedBases BaseAuditor::ApplyFindings(Transaction& transaction, Inode& inode, 
     layout.bases.bases.push_back(std::move(base));
   }
   for (const BaseRecord& base : restored.bases) {
-    if (std::ranges::count(layout.bases.bases, base.id, &BaseRecord::id) == 0) RetireBase(transaction, file, layout.index, base);
+    if (std::ranges::count(layout.bases.bases, base.id, &BaseRecord::id) == 0)
+      RetireBase(transaction, file, layout.index, base);
   }
   for (const EvictionRecord& record : findings.evictions) {
     if (record.base > restored.floor) AppendUncoveredRanges(layout.bases, record.range, inode.lost_ranges);

@@ -44,8 +44,10 @@ class BaseAuditor {
     std::vector<ByteRange> moved_extents;   // Cover the data in groups to which the layout does not map it.
   };
 
-  Coroutine InspectObject(ObjectId object, const StripeMap& map, ObjectFindings& findings, Callback<void> done);
-  AuditedBases ApplyFindings(Transaction& transaction, Inode& inode, SegmentLayout layout, const ObjectFindings& findings);
+  Coroutine InspectObject(ObjectId object, const StripeMap& map, ObjectFindings& findings,
+                          Callback<void> done);
+  AuditedBases ApplyFindings(Transaction& transaction, Inode& inode, SegmentLayout layout,
+                             const ObjectFindings& findings);
 
   SpeculativeState& state_;
   Transport& transport_;

@@ -94,7 +94,8 @@ void EvictionSender::EndAttempt(const AttemptId& id, uint64_t retired_end) {
       return map_.groups[object.group.value].lost_version >= attempt->base.map_version;
     };
     for (BaseRecord& base : layout->bases.bases) {
-      if (base.id == id.base && std::ranges::none_of(attempt->objects, is_lost)) base.retired_end = retired_end;
+      if (base.id == id.base && std::ranges::none_of(attempt->objects, is_lost))
+        base.retired_end = retired_end;
     }
     StoreSegment(transaction, *inode, *layout);
   }

@@ -197,9 +197,10 @@ void RestoreAuditor::ContinueAudit(FileId file) {
                 lifetime_.Guard(std::move(record)));
   };
   const auto end_step = [this, file](const Result<void>& result) {
-    state_.executor().ScheduleAfter(result ? 0s : kRetryDelay, lifetime_.Guard([this, file, has_failed = !result] {
-      has_failed ? EndAudit(file) : ContinueAudit(file);
-    }));
+    state_.executor().ScheduleAfter(result ? 0s : kRetryDelay,
+                                    lifetime_.Guard([this, file, has_failed = !result] {
+                                      has_failed ? EndAudit(file) : ContinueAudit(file);
+                                    }));
   };
   RunConcurrentLoop(object_count, kQueryConcurrency, lifetime_.Guard(std::move(query)),
                     lifetime_.Guard([this, file, end_step](const Result<void>& result) {
@@ -216,13 +217,14 @@ void RestoreAuditor::AuditBases(FileId file, Callback<void> done) {
   auto audit_segment = [this, file, segments = std::move(segments)](size_t position, Callback<void> next) {
     const auto& [index, segment] = segments[position];
     bases_->AuditSegment({file, index, audits_.at(file).generation.value_or(0), segment.has_lost_generation},
-                         [this, file, correction = segment.digest_correction, next = std::move(next)](const Result<AuditedBases>& bases) mutable {
-      if (!bases) return next(ForwardError(bases));
-      Audit& audit = audits_.at(file);
-      audit.base_data_end = std::max(audit.base_data_end, bases->data_end);
-      if (bases->is_unchanged) audit.digest += correction;
-      next({});
-    });
+                         [this, file, correction = segment.digest_correction,
+                          next = std::move(next)](const Result<AuditedBases>& bases) mutable {
+                           if (!bases) return next(ForwardError(bases));
+                           Audit& audit = audits_.at(file);
+                           audit.base_data_end = std::max(audit.base_data_end, bases->data_end);
+                           if (bases->is_unchanged) audit.digest += correction;
+                           next({});
+                         });
   };
   RunConcurrentLoop(count, kSegmentConcurrency, std::move(audit_segment), std::move(done));
 }
@@ -266,7 +268,8 @@ void RestoreAuditor::RecordObject(const Inode& inode, const SegmentLayout& layou
   MigratedSegment& segment = audit.step_segments[layout.index];
   segment.has_lost_generation |= is_lost;
   segment.has_evictions |= reply.has_evictions;
-  if (reply.has_evictions && reply.data_bytes == 0 && reply.data_end != 0 && reply.data_end == backup.data_end && !is_lost)
+  if (reply.has_evictions && reply.data_bytes == 0 && reply.data_end != 0 &&
+      reply.data_end == backup.data_end && !is_lost)
     segment.digest_correction += backup.digest - reply.digest;
   // A later truncation or mark creates objects too.
   audit.has_object |= reply.data_end != 0 || (!reply.is_absent && !is_lost && !inode.has_restored_truncation);

@@ -43,7 +43,7 @@ class RestoreAuditor {
   struct Audit {
     std::optional<uint64_t> generation;  // Of the inode, at the first step.
     uint64_t next_index = 0;             // Of the first segment that has not been queried.
-    uint64_t data_end = 0;       // Of the objects.
+    uint64_t data_end = 0;               // Of the objects.
     uint64_t base_data_end = 0;
     uint64_t digest = 0;         // See DataDigests.
     uint64_t backup_digest = 0;  // The same sum over the BackupObjectRecords of the queried objects.

@@ -4,6 +4,7 @@
 
 #include "common/concurrent_loop.h"
 #include "metadata/bases.h"
+#include "protocol/storage_messages.h"
 #include "replication/group_recovery.h"
 
 namespace fairfs {
@@ -41,7 +42,9 @@ auto RestoredChunks::AwaitLoop(size_t count, const Step& step) {
 }
 
 auto RestoredChunks::AwaitRetryDelay() {
-  return AwaitTask([this](Task resume) { state_.executor().ScheduleAfter(kRetryDelay, lifetime_.Guard(std::move(resume))); });
+  return AwaitTask([this](Task resume) {
+    state_.executor().ScheduleAfter(kRetryDelay, lifetime_.Guard(std::move(resume)));
+  });
 }
 
 std::vector<const FoundBase*> RestoredChunks::FindBases(FileId file, uint32_t segment) const {
@@ -72,10 +75,13 @@ Coroutine RestoredChunks::Run() {
 
   std::vector<FoundBase*> undescribed;
   for (auto& [id, found] : bases_) undescribed.push_back(&found);
-  const auto describe = [&](size_t index, Callback<void> done) { DescribeBase(*undescribed[index], std::move(done)); };
+  const auto describe = [&](size_t index, Callback<void> done) {
+    DescribeBase(*undescribed[index], std::move(done));
+  };
   while (true) {
     std::ignore = co_await AwaitLoop(undescribed.size(), describe);
-    std::erase_if(undescribed, [](const FoundBase* found) { return IsDescribed(*found) || found->locations.empty(); });
+    std::erase_if(undescribed,
+                  [](const FoundBase* found) { return IsDescribed(*found) || found->locations.empty(); });
     if (undescribed.empty()) break;
     co_await AwaitRetryDelay();
   }

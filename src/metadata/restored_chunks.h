@@ -1,5 +1,5 @@
-// Finds what migrations have written since a restored backup was made. Runs on the leader, and holds only soft
-// state. See journal/migration-restore.md.
+// Finds what migrations have written since a restored backup was made. Runs on the leader, and holds only
+// soft state. See journal/migration-restore.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -78,7 +78,8 @@ ClusterMapUpdate PlanTableAdoption(const ClusterMap& map, std::span<const FoundB
   for (auto& [id, needs] : tables) {
     // Ids are indexes, so the tables in between are created too, without sets.
     for (; table_count < id.value; ++table_count)
-      changes.code_tables.push_back({{CodeTableId{static_cast<uint8_t>(table_count)}, needs.pool, needs.code}});
+      changes.code_tables.push_back(
+          {{CodeTableId{static_cast<uint8_t>(table_count)}, needs.pool, needs.code}});
     table_count = std::max<size_t>(table_count, id.value + 1);
     const CodeSetTable* old = map.FindCodeTable(id);
     const size_t old_count = old == nullptr ? 0 : old->sets.size();
@@ -89,7 +90,8 @@ ClusterMapUpdate PlanTableAdoption(const ClusterMap& map, std::span<const FoundB
     if (!is_used) update.table.pool = needs.pool;
     update.table.code = needs.code;
     update.table.is_used = true;
-    for (auto index = static_cast<uint32_t>(is_used ? old_count : 0); index < std::max(old_count, needs.set_count); ++index) {
+    for (auto index = static_cast<uint32_t>(is_used ? old_count : 0);
+         index < std::max(old_count, needs.set_count); ++index) {
       const FoundMembers& found = needs.sets[index];
       const auto is_in_place = [&](const auto& entry) {
         const std::vector<CodeSetMember>& members = old->sets[index].members;

@@ -27,8 +27,8 @@ bool IsDecodable(const FoundBase& found);
 // have used gets the disks that hold the chunks.
 ClusterMapUpdate PlanTableAdoption(const ClusterMap& map, std::span<const FoundBase* const> bases);
 
-// Returns the changes that let readers and repairs find the chunks of a base that is being committed. Requires
-// PlanTableAdoption.
+// Returns the changes that let readers and repairs find the chunks of a base that is being committed.
+// Requires PlanTableAdoption.
 ClusterMapUpdate PlanChunkAdoption(const ClusterMap& map, const FoundBase& found);
 
 }  // namespace fairfs

@@ -53,10 +53,12 @@ TEST(StoreTurnoverTest, EvictedZonesAreReusedWithoutCleaning) {
   for (uint64_t round = 1; round <= 20; ++round) {
     for (uint64_t offset = 0; offset < kFileSize; offset += kLength) {
       for (uint64_t file = 0; file < kFileCount; ++file)
-        ASSERT_OK(harness.Write({GroupId{1}, FileId{round * kFileCount + file}}, {offset, kLength, MakeVersion(++sequence)}));
+        ASSERT_OK(harness.Write({GroupId{1}, FileId{round * kFileCount + file}},
+                                {offset, kLength, MakeVersion(++sequence)}));
       if (offset % (kFileSize / kFileCount) != 0) continue;
       const ObjectId object{GroupId{1}, FileId{(round - 1) * kFileCount + offset / (kFileSize / kFileCount)}};
-      ASSERT_OK(harness.Append(EvictExtentsRecord{object, {{0, kFileSize}, MakeVersion(sequence), BaseId{round}, kFileSize}}));
+      ASSERT_OK(harness.Append(
+          EvictExtentsRecord{object, {{0, kFileSize}, MakeVersion(sequence), BaseId{round}, kFileSize}}));
     }
   }
   // Only index pages are left to move.

@@ -260,8 +260,8 @@ void SpaceManager::StartCleanerIfNeeded() {
   // Frames that fail this reserve end the run, so a run that starts must be able to copy something.
   const uint64_t reserve_bytes = GetCleanerReserve() + kFrameAllowance;
   const uint64_t spare_bytes = log_.GetAvailableBytes() - std::min(log_.GetAvailableBytes(), reserve_bytes);
-  const std::optional<uint32_t> victim = zones_.SelectVictim(std::min(max_live_bytes, spare_bytes / 9 * 8),
-                                                             index_.objects().GetPageMoveOverhead() / 2, is_needed);
+  const std::optional<uint32_t> victim = zones_.SelectVictim(
+      std::min(max_live_bytes, spare_bytes / 9 * 8), index_.objects().GetPageMoveOverhead() / 2, is_needed);
   if (victim) cleaner_.CleanZone(*victim);
 }
 

@@ -129,7 +129,8 @@ void ZoneTable::FreeUnpinnedZones() {
   });
 }
 
-std::optional<uint32_t> ZoneTable::SelectVictim(uint64_t max_live_bytes, uint64_t page_range_overhead, bool is_needed) const {
+std::optional<uint32_t> ZoneTable::SelectVictim(uint64_t max_live_bytes, uint64_t page_range_overhead,
+                                                bool is_needed) const {
   const auto zone_size = static_cast<double>(geometry_.zone_size);
   // The most zones that the log could fill before it needs a given one again.
   const double max_age = std::max(1.0, static_cast<double>(zones_.size()) - total_live_bytes_ / zone_size);

@@ -53,7 +53,8 @@ class ZoneTable {
   // Returns the zone that is best to clean among the closed ones with 1 to `max_live_bytes` live bytes,
   // except those of the checkpoint. Moving a page's range takes `page_range_overhead` more bytes than it has.
   // Unless `is_needed`, a zone with evictions is left to the migration. See journal/cleaner.md.
-  std::optional<uint32_t> SelectVictim(uint64_t max_live_bytes, uint64_t page_range_overhead, bool is_needed) const;
+  std::optional<uint32_t> SelectVictim(uint64_t max_live_bytes, uint64_t page_range_overhead,
+                                       bool is_needed) const;
 
  private:
   enum class State : uint8_t { kFree, kOpen, kClosed, kReleased };

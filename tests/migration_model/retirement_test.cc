@@ -85,7 +85,8 @@ class RetirementRun {
     return layout.bases.bases.empty() ? 0 : base_values_.at(layout.bases.bases[0].id)[unit];
   }
   bool HasLossSince(uint64_t map_version) const {
-    return std::ranges::any_of(groups_, [&](const Group& group) { return group.lost_version >= map_version; });
+    return std::ranges::any_of(groups_,
+                               [&](const Group& group) { return group.lost_version >= map_version; });
   }
 
   bool IsRefused(const Layout& layout, uint32_t unit, bool checks_base) const {
@@ -98,7 +99,8 @@ class RetirementRun {
     if (!IsWritable(layout.bases, GetGroup(unit), GetOffset(unit)) && HasRule(LossRule::kWriterReopensBase)) {
       std::vector<GroupId> closed_groups;
       for (GroupId id; id.value < kGroupCount; ++id.value) {
-        if (groups_[id.value].is_down && HasRule(LossRule::kUnavailableGroupStaysClosed)) closed_groups.push_back(id);
+        if (groups_[id.value].is_down && HasRule(LossRule::kUnavailableGroupStaysClosed))
+          closed_groups.push_back(id);
       }
       ReopenBase(leader_.bases, GetGroup(unit), GetOffset(unit), leader_.map_version, closed_groups);
       layout = leader_;
@@ -131,7 +133,8 @@ class RetirementRun {
         value.reset();
     }
     if (value ? value != expected_[unit] : !may_fail_[unit])
-      violation_ = fmt::format("unit {} gave {}, not {}", unit, value ? std::to_string(*value) : "an error", expected_[unit]);
+      violation_ = fmt::format("unit {} gave {}, not {}", unit, value ? std::to_string(*value) : "an error",
+                               expected_[unit]);
   }
 
   void BeginAttempt() {
@@ -148,7 +151,8 @@ class RetirementRun {
     }
     const BaseId id{base_values_.size() + 1};
     base_values_[id] = values;
-    attempt_ = {{.id = id, .range = kRange, .data_ranges = {kRange}, .map_version = leader_.map_version}, last_version_};
+    attempt_ = {{.id = id, .range = kRange, .data_ranges = {kRange}, .map_version = leader_.map_version},
+                last_version_};
   }
 
   void AdvanceMigration() {
@@ -190,7 +194,8 @@ class RetirementRun {
       // As without migration, a lost write to a hole reads as zeros.
       if (GetBaseValue(leader_, unit) == 0) expected_[unit] = 0;
     }
-    group = group.is_down ? Group{.lost_version = leader_.map_version++} : Group{true, group.lost_version, group.evicted_base};
+    group = group.is_down ? Group{.lost_version = leader_.map_version++}
+                          : Group{true, group.lost_version, group.evicted_base};
   }
 
   Random random_;

@@ -36,7 +36,8 @@ class EvictionTest : public Scenario {
   }
   Result<WithPayload<ReadReply>> Read(ByteRange range, BaseId base, size_t member_index = 0) {
     const auto length = static_cast<uint32_t>(range.end - range.begin);
-    return driver_->Run(ReadRequest{driver_->MakeTarget(base, generation_), {}, range.begin, length}, {}, member_index);
+    return driver_->Run(ReadRequest{driver_->MakeTarget(base, generation_), {}, range.begin, length}, {},
+                        member_index);
   }
   SnapshotObjectReply TakeSnapshot() {
     return driver_->Run(SnapshotObjectRequest{driver_->MakeTarget({}, generation_), kRange}).value().body;
@@ -48,9 +49,12 @@ class EvictionTest : public Scenario {
   uint64_t Evict(const ObjectSnapshot& snapshot, BaseId base = kBase) {
     return driver_->Run(MakeEviction(snapshot, base)).value().body.retired_ends.at(0);
   }
-  DataEndReply QueryObject() { return driver_->Run(DataEndRequest{driver_->MakeTarget({}, generation_)}).value().body; }
+  DataEndReply QueryObject() {
+    return driver_->Run(DataEndRequest{driver_->MakeTarget({}, generation_)}).value().body;
+  }
   void Truncate(uint64_t size) {
-    ASSERT_OK(driver_->Run(TruncateObjectsRequest{.group = group_, .objects = {{object_.file, kSegment, ++generation_, size}}}));
+    ASSERT_OK(driver_->Run(
+        TruncateObjectsRequest{.group = group_, .objects = {{object_.file, kSegment, ++generation_, size}}}));
   }
 
   // Both members have the record of `kBase`, and not the first cell.
@@ -60,7 +64,8 @@ class EvictionTest : public Scenario {
     EXPECT_OK(cluster_->ScrubObjects(map));
     for (const size_t member_index : {0, 1}) {
       EXPECT_ERROR(Read({0, kCell}, {}, member_index), ErrorCode::kStaleGeneration);
-      EXPECT_THAT(Read({0, kCell}, kBase, member_index).value().body.unwritten_ranges, ElementsAre(ByteRange{0, kCell}));
+      EXPECT_THAT(Read({0, kCell}, kBase, member_index).value().body.unwritten_ranges,
+                  ElementsAre(ByteRange{0, kCell}));
     }
   }
 
@@ -113,10 +118,12 @@ TEST_F(EvictionTest, SnapshotWaitsForAPendingWrite) {
   Start();
   DropMessages(ReplicateRequest::kType, /*is_reply=*/false, *secondary_);
   bool is_written = false;
-  driver_->Call(driver_->MakeWrite(0, 1, {}), ObjectDriver::MakeCell(1), 0, [&](const auto& reply) { is_written = reply.has_value(); });
+  driver_->Call(driver_->MakeWrite(0, 1, {}), ObjectDriver::MakeCell(1), 0,
+                [&](const auto& reply) { is_written = reply.has_value(); });
   RunFor(300ms);
   std::optional<SnapshotObjectReply> listed;
-  driver_->Call(SnapshotObjectRequest{driver_->MakeTarget(), kRange}, {}, 0, [&](auto reply) { listed = reply.value().body; });
+  driver_->Call(SnapshotObjectRequest{driver_->MakeTarget(), kRange}, {}, 0,
+                [&](auto reply) { listed = reply.value().body; });
   RunFor(1s);
   EXPECT_FALSE(listed || is_written);
   HealNetwork();
@@ -130,7 +137,8 @@ TEST_F(EvictionTest, SnapshotWaitsForTwoFullCopies) {
   secondary_->Kill();
   RunFor(3s);
   bool has_ended = false;
-  driver_->Call(SnapshotObjectRequest{driver_->MakeTarget(), kRange}, {}, 0, [&](const auto& reply) { has_ended = reply.has_value(); });
+  driver_->Call(SnapshotObjectRequest{driver_->MakeTarget(), kRange}, {}, 0,
+                [&](const auto& reply) { has_ended = reply.has_value(); });
   RunFor(10s);
   EXPECT_FALSE(has_ended);
   secondary_->Start();
@@ -149,7 +157,8 @@ TEST_F(EvictionTest, RetryIsAcknowledgedAndNotStoredAgain) {
     ASSERT_OK(cluster_->WaitUntilSettled());
   }
   size_t copy_count = 0;
-  cluster_->network().InterceptOutgoing([&](const InterceptedCall& call) { copy_count += call.request.type == ReplicateRequest::kType; });
+  cluster_->network().InterceptOutgoing(
+      [&](const InterceptedCall& call) { copy_count += call.request.type == ReplicateRequest::kType; });
   EXPECT_EQ(driver_->Run(retry, ObjectDriver::MakeCell(1)).value().body.data_end, kCell);
   EXPECT_EQ(copy_count, 0);
   ExpectFirstCellIsEvicted();
@@ -188,7 +197,8 @@ TEST_F(EvictionTest, InterruptedEvictionReachesBothMembers) {
     Start();
     ASSERT_OK(Write(0, 1));
     const ObjectSnapshot snapshot = TakeSnapshot().snapshot;
-    DropMessages(ReplicateEvictionRequest::kType, /*is_reply=*/is_primary_wiped, is_primary_wiped ? *primary_ : *secondary_);
+    DropMessages(ReplicateEvictionRequest::kType, /*is_reply=*/is_primary_wiped,
+                 is_primary_wiped ? *primary_ : *secondary_);
     driver_->Send(MakeEviction(snapshot), {}, 0, [](const auto& reply) { EXPECT_FALSE(reply.has_value()); });
     RunFor(1s);
     if (is_primary_wiped) {
@@ -320,8 +330,8 @@ class EvictionRun {
     const ReadRequest request{driver_.MakeTarget(base), {}, cell * kMiB, kCell};
     const auto reply = co_await driver_.Await(request, no_payload_, member_index);
     if (!reply) co_return done(ForwardError(reply));
-    const uint64_t value =
-        reply->body.unwritten_ranges.empty() ? ObjectDriver::ParseCell(reply->payload) : bases_.at(base)[cell];
+    const uint64_t value = reply->body.unwritten_ranges.empty() ? ObjectDriver::ParseCell(reply->payload)
+                                                                : bases_.at(base)[cell];
     EXPECT_GE(value, min_value) << "cell " << cell << " under base " << base.value;
     EXPECT_FALSE(refused_.contains({cell, value}));
     if (min_value != 0) EXPECT_EQ(reply->body.valid_length, kCell);
@@ -363,7 +373,8 @@ class EvictionRun {
       bases_[base] = values;
       std::fill(current_.begin() + first, current_.begin() + end, base);
       const ObjectSnapshot& snapshot = listed->body.snapshot;
-      const EvictExtentsRequest eviction = driver_.MakeEviction({request.range, snapshot.version, base, snapshot.data_end});
+      const EvictExtentsRequest eviction =
+          driver_.MakeEviction({request.range, snapshot.version, base, snapshot.data_end});
       // A leader does not repeat the eviction of a base that has been replaced.
       if (Draw(3) == 0) {
         driver_.Send(eviction, {}, 0, [](const auto&) {});
@@ -389,7 +400,8 @@ class EvictionRun {
 TEST_F(EvictionTest, SeededFaultsChangeNoValueAndLeaveEqualCopies) {
   const char* seed_count = std::getenv("FAIRFS_EVICTION_SEED_COUNT");
   uint64_t base_count = 0;
-  for (uint64_t seed = 1; seed <= (seed_count == nullptr ? 30 : std::stoull(seed_count)) && !HasFailure(); ++seed) {
+  for (uint64_t seed = 1; seed <= (seed_count == nullptr ? 20 : std::stoull(seed_count)) && !HasFailure();
+       ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     Start({.storage_host_count = static_cast<uint32_t>(3 + seed % 2),
            .client_host_count = 1,

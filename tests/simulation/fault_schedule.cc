@@ -128,7 +128,8 @@ SimulatedHost& FaultSchedule::WaitForTarget() {
     const std::string name =
         random_.DrawChance(0.5) ? observed_message_->source : observed_message_->destination;
     RunUntil([] { return false; }, random_.DrawDuration(1us, 10ms));
-    return **std::ranges::find(cluster_.hosts(), name, &SimulatedHost::name);
+    const auto host = std::ranges::find(cluster_.hosts(), name, &SimulatedHost::name);
+    if (host != cluster_.hosts().end()) return **host;  // Otherwise it is a test's own process.
   }
   if (MetadataHost* leader = cluster_.FindLeader(); leader != nullptr && random_.DrawChance(0.2))
     return *leader;

@@ -32,7 +32,11 @@ class ObjectDriver {
   static uint64_t ParseCell(const Buffer& cell) { return Decode<uint64_t>(cell.view().substr(0, 8)).value(); }
 
   WriteRequest MakeWrite(uint64_t offset, uint64_t value, BaseId known_base) {
-    return {MakeTarget(known_base), {}, {ClientId{77}, ++sequence_}, offset, ComputeBlockChecksums(MakeCell(value).view())};
+    return {MakeTarget(known_base),
+            {},
+            {ClientId{77}, ++sequence_},
+            offset,
+            ComputeBlockChecksums(MakeCell(value).view())};
   }
   EvictExtentsRequest MakeEviction(const EvictionRecord& record) const {
     return {.group = object_.group, .objects = {{object_.file, object_.segment, record}}};
@@ -58,7 +62,8 @@ class ObjectDriver {
       request.epoch = group->epoch;
     }
     if constexpr (requires { request.file_system; }) request.file_system = map_.GetIdentity();
-    if constexpr (requires { request.send_time; }) request.send_time = executor_.GetWallTime() + clock_offset_;
+    if constexpr (requires { request.send_time; })
+      request.send_time = executor_.GetWallTime() + clock_offset_;
     SendRequest(*transport_, disk.address, Lane::kData, request, std::move(payload), 2s, std::move(done));
   }
 
@@ -78,12 +83,15 @@ class ObjectDriver {
   template <typename Request>
   auto Await(const Request& request, const Buffer& payload, size_t member_index) {
     return AwaitCallback<WithPayload<typename Request::Reply>>(
-        [this, &request, &payload, member_index](auto resume) { Call(request, payload, member_index, std::move(resume)); });
+        [this, &request, &payload, member_index](auto resume) {
+          Call(request, payload, member_index, std::move(resume));
+        });
   }
 
   // Like Call, but advances virtual time until it has ended.
   template <typename Request>
-  Result<WithPayload<typename Request::Reply>> Run(const Request& request, Buffer payload = {}, size_t member_index = 0) {
+  Result<WithPayload<typename Request::Reply>> Run(const Request& request, Buffer payload = {},
+                                                   size_t member_index = 0) {
     std::optional<Result<WithPayload<typename Request::Reply>>> reply;
     Call(request, std::move(payload), member_index, [&](auto result) { reply.emplace(std::move(result)); });
     FAIRFS_CHECK(cluster_.scheduler().RunUntil([&] { return reply.has_value(); }, 120s));
@@ -98,7 +106,9 @@ class ObjectDriver {
       executor->ScheduleAfter(duration, [resume = std::move(resume)]() mutable { resume({}); });
     }
   };
-  CallbackAwaiter<void, SleepStart> Sleep(Duration duration) { return AwaitCallback<void>(SleepStart{&executor_, duration}); }
+  CallbackAwaiter<void, SleepStart> Sleep(Duration duration) {
+    return AwaitCallback<void>(SleepStart{&executor_, duration});
+  }
 
  private:
   static bool IsFinal(const Error& error) {

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "history/checker.h"
-#include "migration/file_migrator.h"
 #include "metadata/issued_numbers.h"
 #include "metadata/peer_messages.h"
+#include "migration/file_migrator.h"
 #include "protocol/pools.h"
 #include "protocol/storage_messages.h"
 #include "replication/group_recovery.h"
@@ -140,8 +140,10 @@ Result<void> SimulatedCluster::RestoreMetadata(MemoryStoreImage backup) {
     FAIRFS_RETURN_IF_ERROR(raised);
     value = std::move(*raised);
   }
-  log_state_ = {.head = {.log_id = random().DrawBits() | 1, .index = 1, .term = random().DrawBits()}, .trimmed_index = 1};
-  backup[std::string(kAppliedPositionKey)] = Encode(AppliedPosition{.log_id = log_state_.head.log_id, .index = 1});
+  log_state_ = {.head = {.log_id = random().DrawBits() | 1, .index = 1, .term = random().DrawBits()},
+                .trimmed_index = 1};
+  backup[std::string(kAppliedPositionKey)] =
+      Encode(AppliedPosition{.log_id = log_state_.head.log_id, .index = 1});
   metadata_hosts_.front().image() = std::move(backup);
   for (SimulatedHost* host : hosts_) host->Start();
   scheduler_.RunFor(10s);
