@@ -68,8 +68,9 @@ void VisitRunners(std::deque<JobRunner>& runners, void (JobRunner::*function)())
 
 // Runs the measured time, and waits for the requests in flight. `monitor_client` may be null.
 Result<void> RunJobs(const Workload& workload, std::deque<JobRunner>& runners, TimePoint start_time,
-                     const LocalCluster* cluster, std::unique_ptr<AdminClient> monitor_client,
-                     RunResults& results, std::optional<History>& history) {
+                     const LocalCluster* cluster, const std::vector<pid_t>& child_ids,
+                     std::unique_ptr<AdminClient> monitor_client, RunResults& results,
+                     std::optional<History>& history) {
   for (JobRunner& runner : runners) runner.Start(start_time);
   std::future<Result<void>> faults = std::async(std::launch::async, [&] {
     return cluster != nullptr ? InjectFaults(*cluster, workload.faults, start_time) : Result<void>();
@@ -79,11 +80,13 @@ Result<void> RunJobs(const Workload& workload, std::deque<JobRunner>& runners, T
   if (monitor_client) monitor.emplace(std::move(monitor_client), /*retention=*/std::nullopt);
   // A restarted daemon's counters start again from zero.
   const bool is_usage_measured = cluster != nullptr && workload.faults.empty();
-  const ResourceUsage initial_totals = is_usage_measured ? SampleResourceTotals(*cluster) : ResourceUsage();
+  const ResourceUsage initial_totals =
+      is_usage_measured ? SampleResourceTotals(*cluster, child_ids) : ResourceUsage();
   std::this_thread::sleep_until(start_time + workload.duration);
   std::ranges::for_each(runners, &JobRunner::Stop);
   if (is_usage_measured) {
-    results.usage = ComputeResourceUsage(initial_totals, SampleResourceTotals(*cluster), workload.duration);
+    results.usage =
+        ComputeResourceUsage(initial_totals, SampleResourceTotals(*cluster, child_ids), workload.duration);
   }
   if (monitor) history = monitor->StopSampling();
   Result<void> injected = faults.get();
@@ -196,8 +199,10 @@ Result<RunResults> Benchmark::Run(WorkerId worker, std::optional<WallTime> start
                      .start_unix_us = (now + delay).time_since_epoch() / 1us};
   std::cerr << fmt::format("Running {} for {:g} s\n", workload_.name, ConvertToSeconds(workload_.duration));
   std::optional<History> history;
-  FAIRFS_RETURN_IF_ERROR(RunJobs(workload_, runners, run_start_time, local_cluster,
-                                 std::move(*monitor_client), results, history));
+  FAIRFS_RETURN_IF_ERROR(
+      RunJobs(workload_, runners, run_start_time, local_cluster,
+              mounted_jobs != nullptr ? mounted_jobs->ListProcessIds() : std::vector<pid_t>(),
+              std::move(*monitor_client), results, history));
   VisitRunners(runners, &JobRunner::VerifyFiles);
   for (size_t index = 0; index < runners.size(); ++index) {
     results.totals[job_indexes[index]] = runners[index].CollectResults(results.rows);

@@ -19,6 +19,10 @@ constexpr std::array<uint64_t, kWordCount> kRandomWords = [] {
 }();
 
 // One hash for each block keeps the cost for each word at two vector instructions.
+// ThreadSanitizer cannot run the resolver of a cloned function.
+#if defined(__x86_64__) && !defined(FAIRFS_SANITIZED)
+[[gnu::target_clones("avx512f", "avx2", "default")]]
+#endif
 void GenerateBlock(ContentsId id, uint64_t block_index, char* block) {
   const uint64_t key = MixBits(MixBits(MixBits(id.inode) + id.version) + block_index);
   const uint64_t mask = MixBits(key);

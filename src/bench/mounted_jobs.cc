@@ -81,6 +81,13 @@ Result<void> MountedJobs::StartJob(MountedJobPlan plan, TimePoint start_time) {
   return {};
 }
 
+std::vector<pid_t> MountedJobs::ListProcessIds() const {
+  std::vector<pid_t> ids;
+  for (const std::vector<Process>* processes : {&jobs_, &mounts_})
+    std::ranges::transform(*processes, std::back_inserter(ids), &Process::pid);
+  return ids;
+}
+
 Result<JobMeasurements> MountedJobs::CollectResults(size_t index, std::vector<TraceRow>& rows) {
   while (!jobs_[index].WaitForExit(kMountTimeout)) continue;
   const std::string path = GetPath(fmt::format("job-{}", index));

@@ -29,6 +29,8 @@ class MountedJobs {
   Result<void> StartJob(MountedJobPlan plan, TimePoint start_time);
   // Waits for the job that was started as number `index`, and appends its requests to `rows`.
   Result<JobMeasurements> CollectResults(size_t index, std::vector<TraceRow>& rows);
+  // Of the mounts and the jobs.
+  std::vector<pid_t> ListProcessIds() const;
 
  private:
   Result<Process> StartChild(const std::string& name, const std::string& job,

@@ -18,6 +18,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobMeasurements, fragment_count, retry_count,
                                    sample_error_count, first_error)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ResourceUsage, benchmark_cores, storage_cores, metadata_cores,
                                    disk_busy_fraction, seeks_per_disk_s, flushes_per_disk_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RelayResult, mib_s, cpu_s_per_gib)
 
 namespace {
 
@@ -107,7 +108,12 @@ Json BuildReport(const Workload& workload, const RunResults& results) {
                  {"start_unix_us", results.start_unix_us},
                  {"mib_s", Divide(all_bytes, ConvertToSeconds(workload.duration)) / kMiB}};
   report["segment_move_count"] = results.segment_move_count;
-  if (results.usage) report["usage"] = *results.usage;
+  if (const std::optional<ResourceUsage>& usage = results.usage) {
+    report["usage"] = *usage;
+    report["cpu_s_per_gib"] = Divide(usage->benchmark_cores + usage->storage_cores + usage->metadata_cores,
+                                     report["mib_s"].get<double>() * kMiB / kGiB);
+  }
+  if (results.relay) report["relay"] = *results.relay;
   for (size_t index = 0; index < summaries.size(); ++index) {
     Json job = BuildJobReport(workload.jobs[index], summaries[index], results.totals[index], all_bytes);
     if (!results.limits.empty()) job["limit_mib_s"] = results.limits[index] / kMiB;

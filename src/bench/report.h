@@ -3,6 +3,7 @@
 
 #include "bench/job_context.h"
 #include "bench/resource_usage.h"
+#include "bench/tcp_relay.h"
 #include "bench/trace.h"
 
 namespace fairfs {
@@ -12,6 +13,7 @@ struct RunResults {
   std::vector<JobMeasurements> totals;  // Parallel to Workload::jobs.
   std::vector<double> limits;           // Parallel too, or empty. See ComputePhysicalLimits.
   std::optional<ResourceUsage> usage;
+  std::optional<RelayResult> relay;
   uint64_t segment_move_count = 0;  // Since the metadata leader was elected; zero for workers.
   std::string cluster_failure;      // If not empty, a daemon exited although no fault stopped it.
   std::string dashboard;            // The page report.html; empty for workers.

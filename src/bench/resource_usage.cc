@@ -4,8 +4,10 @@
 
 namespace fairfs {
 
-ResourceUsage SampleResourceTotals(const LocalCluster& cluster) {
+ResourceUsage SampleResourceTotals(const LocalCluster& cluster, const std::vector<pid_t>& child_ids) {
   ResourceUsage totals{.benchmark_cores = ConvertToSeconds(GetProcessCpuTime(getpid()))};
+  for (const pid_t child_id : child_ids)
+    totals.benchmark_cores += ConvertToSeconds(GetProcessCpuTime(child_id));
   for (const DaemonId daemon : cluster.ListDaemons()) {
     const std::optional<Process> process = cluster.FindProcess(daemon);
     double& cores = daemon.kind == DaemonKind::kStorage ? totals.storage_cores : totals.metadata_cores;

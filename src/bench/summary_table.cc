@@ -39,12 +39,19 @@ void PrintSummary(const Workload& workload, const RunResults& results, const Jso
   fmt::print("\n{}: {:.1f} MiB/s in all over {:g} s\n", EscapeText(workload.name),
              report["mib_s"].get<double>(), ConvertToSeconds(workload.duration));
   if (const std::optional<ResourceUsage>& usage = results.usage) {
-    fmt::print("CPU cores: {:.1f} benchmark and clients, {:.1f} storage, {:.1f} metadata and etcd\n",
-               usage->benchmark_cores, usage->storage_cores, usage->metadata_cores);
+    fmt::print(
+        "CPU cores: {:.1f} benchmark and clients, {:.1f} storage, {:.1f} metadata and etcd; {:.2f} s for "
+        "each GiB\n",
+        usage->benchmark_cores, usage->storage_cores, usage->metadata_cores,
+        report["cpu_s_per_gib"].get<double>());
     if (usage->disk_busy_fraction > 0) {
       fmt::print("Each disk: {:.1f}% busy, {:.1f} seeks/s, {:.1f} flushes/s\n",
                  100 * usage->disk_busy_fraction, usage->seeks_per_disk_s, usage->flushes_per_disk_s);
     }
+  }
+  if (results.relay) {
+    fmt::print("Plain TCP relay: {:.1f} MiB/s, {:.2f} s of CPU time for each GiB\n", results.relay->mib_s,
+               results.relay->cpu_s_per_gib);
   }
   if (results.segment_move_count != 0) fmt::print("Segment moves: {}\n", results.segment_move_count);
   for (size_t index = 0; index < workload.jobs.size(); ++index) {

@@ -13,12 +13,15 @@
 #include "bench/temporary_cluster.h"
 #include "cli/commands.h"
 #include "common/file_io.h"
+#include "protocol/object.h"
 
 namespace fairfs {
 namespace {
 
 constexpr uint32_t kMaxWorkerCount = 100'000;
 constexpr uint32_t kMaxMountCount = 1000;
+constexpr uint64_t kMaxRelayStreamCount = 1024;
+constexpr Duration kRelayDuration = 3s;
 constexpr double kMaxStartDelaySeconds = 86'400;
 
 struct BenchArguments {
@@ -30,6 +33,7 @@ struct BenchArguments {
   std::optional<std::string> worker;
   std::optional<double> start_time;
   uint32_t mount_count = 0;
+  bool runs_relay = false;
   std::vector<std::string> worker_directories;
 };
 
@@ -149,6 +153,14 @@ Result<RunResults> RunOnTemporaryCluster(const BenchArguments& arguments, const 
   return results;
 }
 
+RelayOptions ChooseRelayOptions(const JobSpec& job) {
+  const uint64_t payload_size = std::min<uint64_t>(job.request_size, kMaxStripeUnit);
+  const uint64_t stream_count =
+      DivideRoundingUp(job.request_size, payload_size) * job.process_count * job.queue_depth;
+  return {static_cast<uint32_t>(std::min(stream_count, kMaxRelayStreamCount)), payload_size,
+          job.GetWriteFraction() >= 0.5, kRelayDuration};
+}
+
 Result<void> RunWorkload(const BenchArguments& arguments, const Inputs& inputs) {
   FAIRFS_RETURN_IF_ERROR(CreateDirectories(arguments.output_directory));
   if (inputs.cluster && inputs.workload.scheduler != SchedulerConfig() &&
@@ -160,6 +172,11 @@ Result<void> RunWorkload(const BenchArguments& arguments, const Inputs& inputs) 
                                : inputs.cluster ? RunOnExistingCluster(arguments, inputs)
                                                 : RunOnTemporaryCluster(arguments, inputs.workload);
   if (!results) return ForwardError(results);
+  if (arguments.runs_relay) {
+    const Result<RelayResult> relay = RunTcpRelay(ChooseRelayOptions(inputs.workload.jobs.front()));
+    if (relay) results->relay = *relay;
+    if (!relay) spdlog::warn("the report has no relay: {}", relay.error().message);
+  }
   return PublishResults(inputs.workload, *results, arguments.output_directory);
 }
 
@@ -213,6 +230,8 @@ void RegisterCommands(Command root) {
       .AddOption("--disk-dir", arguments->disk_directory,
                  "The directory for disk files (default /dev/shm if modelled)")
       .AddOption("--mounts", arguments->mount_count, "Run the jobs with system calls on this many new mounts")
+      .AddOption("--relay", arguments->runs_relay,
+                 "Afterwards pass the first job's messages through a plain TCP relay")
       .AddOption("--worker", arguments->worker, "Run only part I/N of the workload, after 'bench prepare'")
       .AddOption("--start-time", arguments->start_time, "The Unix time at which all workers start");
   add_command("check", "Validate the workload file and list its jobs", CheckWorkload)
