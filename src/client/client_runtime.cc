@@ -64,6 +64,7 @@ ClientThread::~ClientThread() {
     core_.CloseSession({.timeout = kCloseSessionTimeout}, [this](Result<void>) { loop_->Stop(); });
   });
   thread_.join();
+  transport_->DetachPayloads();  // Its threads outlive the core.
 }
 
 bool ClientThread::IsInChildProcess() const { return getpid() != process_id_; }
@@ -90,6 +91,7 @@ Result<std::shared_ptr<ClientRuntime>> ClientRuntime::Create(const ClientOptions
   Result<TransportOptions> transport_options = LoadClientTransportOptions(config->security);
   if (!transport_options) return ForwardError(transport_options);
   transport_options->polls_for_replies = true;
+  transport_options->max_io_thread_count = ChooseMaxIoThreadCount() / options.thread_count;
   const Result<uint64_t> read_ahead_bytes = ChooseReadAheadBytes();
   if (!read_ahead_bytes) return ForwardError(read_ahead_bytes);
 

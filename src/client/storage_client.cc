@@ -1,7 +1,6 @@
 #include "client/storage_client.h"
 
 #include "common/backoff.h"
-#include "common/checksum.h"
 #include "protocol/chunk_messages.h"
 #include "scheduler/tuning.h"
 
@@ -67,6 +66,9 @@ uint64_t StorageClient::Submit(StorageRequest request, StorageCallback done) {
   const uint64_t id = pending.id = ++last_request_id_;
   pending.request = std::move(request);
   pending.done = std::move(done);
+  if (pending.request.kind == RequestKind::kWrite) pending.checksums = std::make_shared<WriteChecksums>();
+  if (pending.request.kind == RequestKind::kRead && pending.request.destination != nullptr)
+    pending.destination = std::make_shared<ReadDestination>(pending.request.destination);
   requests_.emplace_hint(requests_.end(), pending.id, std::move(owned));
   pending.submit_time = executor_.GetTime();
   if (!pending.request.deadline.HasPassed(pending.submit_time)) RouteRequest(pending);
@@ -251,8 +253,6 @@ void StorageClient::SendAttempt(PendingRequest& pending, Channel* channel) {
       HandleAttemptResult(attempt, MakeError(ErrorCode::kCapabilityExpired, "the session may have expired"));
     });
   }
-  // Computed as late as possible, so that the socket copies the payload from the processor's cache.
-  if (pending.checksums.empty()) pending.checksums = ComputeBlockChecksums(request.payload.view());
   SendWrite(address, pending, attempt, send_time);
 }
 
@@ -262,21 +262,26 @@ void StorageClient::SendRead(const Address& address, const PendingRequest& pendi
   const ReadRequest message{request.target,         request.tag,          request.offset,    request.length,
                             request.streaming_unit, pending.may_redirect, pending.may_divert};
   const Lane lane = request.length < kMinStripeUnit ? Lane::kControl : Lane::kData;
-  SendRequest(transport_, address, lane, message, Buffer(), kAttemptTimeout * (1 << pending.timeout_exponent),
-              [this, attempt, is_small = IsSmallRead(request)](Result<WithPayload<ReadReply>> reply) {
-                selector_.RecordReadEnd(attempt.disk);
-                if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
-                if (!reply->payload.empty()) {
-                  (is_small ? small_read_hedging_ : bulk_read_hedging_)
-                      .RecordLatency(executor_.GetTime() - attempt.send_time);
-                }
-                StorageReply data{.valid_length = reply->body.valid_length,
-                                  .hole_end = reply->body.hole_end,
-                                  .payload = std::move(reply->payload),
-                                  .unwritten_ranges = std::move(reply->body.unwritten_ranges)};
-                HandleAttemptResult(attempt, AttemptReply{reply->body.receipt, std::move(data),
-                                                          reply->body.checksum, reply->body.is_redirected});
-              });
+  const auto inspection = std::make_shared<ReadInspection>();
+  transport_.CallWithHooks(
+      address, lane, {ReadRequest::kType, Encode(message)}, kAttemptTimeout * (1 << pending.timeout_exponent),
+      CreateReadHooks({request.offset, request.offset + request.length}, pending.destination, inspection),
+      DecodeReplyFor<ReadRequest>(
+          [this, attempt, inspection, is_small = IsSmallRead(request)](Result<WithPayload<ReadReply>> reply) {
+            selector_.RecordReadEnd(attempt.disk);
+            if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
+            if (inspection->is_copied || !reply->payload.empty()) {
+              (is_small ? small_read_hedging_ : bulk_read_hedging_)
+                  .RecordLatency(executor_.GetTime() - attempt.send_time);
+            }
+            StorageReply data{.valid_length = reply->body.valid_length,
+                              .hole_end = reply->body.hole_end,
+                              .payload = std::move(reply->payload),
+                              .is_copied = inspection->is_copied,
+                              .unwritten_ranges = std::move(reply->body.unwritten_ranges)};
+            HandleAttemptResult(attempt, AttemptReply{reply->body.receipt, std::move(data),
+                                                      inspection->is_intact, reply->body.is_redirected});
+          }));
 }
 
 void StorageClient::SendChunkRead(const Address& address, const PendingRequest& pending, Attempt attempt) {
@@ -285,21 +290,24 @@ void StorageClient::SendChunkRead(const Address& address, const PendingRequest& 
   const ReadChunkRequest message{target.disk, request.chunk,  target.object.file, target.capability,
                                  request.tag, request.offset, request.length,     target.is_relayed};
   const Lane lane = request.length < kMinStripeUnit ? Lane::kControl : Lane::kData;
-  SendRequest(transport_, address, lane, message, Buffer(), kAttemptTimeout * (1 << pending.timeout_exponent),
-              [this, attempt, is_small = IsSmallRead(request)](Result<WithPayload<ReadChunkReply>> reply) {
-                if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
-                if (reply->body.receipt.is_admitted) {
-                  if (reply->payload.size() != attempt.length ||
-                      ComputeBlockChecksums(reply->payload.view()) != reply->body.checksums) {
-                    return HandleAttemptResult(
-                        attempt, MakeError(ErrorCode::kUnavailable, "a piece was damaged in transit"));
-                  }
-                  (is_small ? small_chunk_hedging_ : bulk_chunk_hedging_)
-                      .RecordLatency(executor_.GetTime() - attempt.send_time);
-                }
-                HandleAttemptResult(
-                    attempt, AttemptReply{reply->body.receipt, {.payload = std::move(reply->payload)}});
-              });
+  const auto inspection = std::make_shared<ReadInspection>();
+  transport_.CallWithHooks(
+      address, lane, {ReadChunkRequest::kType, Encode(message)},
+      kAttemptTimeout * (1 << pending.timeout_exponent), CreateChunkReadHooks(request.length, inspection),
+      DecodeReplyFor<ReadChunkRequest>([this, attempt, inspection, is_small = IsSmallRead(request)](
+                                           Result<WithPayload<ReadChunkReply>> reply) {
+        if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
+        if (reply->body.receipt.is_admitted) {
+          if (!inspection->is_intact) {
+            return HandleAttemptResult(attempt,
+                                       MakeError(ErrorCode::kUnavailable, "a piece was damaged in transit"));
+          }
+          (is_small ? small_chunk_hedging_ : bulk_chunk_hedging_)
+              .RecordLatency(executor_.GetTime() - attempt.send_time);
+        }
+        HandleAttemptResult(attempt,
+                            AttemptReply{reply->body.receipt, {.payload = std::move(reply->payload)}});
+      }));
 }
 
 // With a clock that is ahead, a late write would look recent. One that is behind only costs a retry.
@@ -321,7 +329,7 @@ void StorageClient::SendWrite(const Address& address, const PendingRequest& pend
                        request.tag,
                        id,
                        request.offset,
-                       pending.checksums,
+                       /*checksums=*/{},
                        request.version_limit,
                        request.settled_prefix,
                        clock_origin + send_time.time_since_epoch()};
@@ -333,22 +341,23 @@ void StorageClient::SendWrite(const Address& address, const PendingRequest& pend
   const Duration timeout = std::min<Duration>(
       kAttemptTimeout * (1 << write_timeout_exponent_),
       kAttemptTimeout + 1s * static_cast<int64_t>(write_bytes_in_flight_ / kMinWriteBytesPerSecond));
-  SendRequest(transport_, address, Lane::kData, message, request.payload, timeout,
-              [this, attempt, next_hop = pending.next_hop,
-               incarnation = incarnations_[attempt.disk.value]](Result<WithPayload<WriteReply>> reply) {
-                write_bytes_in_flight_ -= attempt.length;
-                if (reply || !prober_.HasFailedProbe(GetAddress(next_hop)))
-                  AdaptWriteTimeout(executor_.GetTime() - attempt.send_time);
-                if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
-                if (reply->body.server_time && incarnation == incarnations_[attempt.disk.value])
-                  clock_origins_[attempt.disk] =
-                      *reply->body.server_time - executor_.GetTime().time_since_epoch();
-                if (reply->body.receipt.is_admitted)
-                  leases_.RecordWriterStamp(attempt.send_time, reply->body.stamp);
-                HandleAttemptResult(attempt, AttemptReply{reply->body.receipt,
-                                                          {.data_end = reply->body.data_end,
-                                                           .may_have_moved = reply->body.may_have_moved}});
-              });
+  transport_.CallWithHooks(
+      address, Lane::kData, {.type = WriteRequest::kType, .payload = request.payload}, timeout,
+      CreateWriteHooks(std::move(message), pending.checksums),
+      DecodeReplyFor<WriteRequest>([this, attempt, next_hop = pending.next_hop,
+                                    incarnation = incarnations_[attempt.disk.value]](
+                                       Result<WithPayload<WriteReply>> reply) {
+        write_bytes_in_flight_ -= attempt.length;
+        if (reply || !prober_.HasFailedProbe(GetAddress(next_hop)))
+          AdaptWriteTimeout(executor_.GetTime() - attempt.send_time);
+        if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
+        if (reply->body.server_time && incarnation == incarnations_[attempt.disk.value])
+          clock_origins_[attempt.disk] = *reply->body.server_time - executor_.GetTime().time_since_epoch();
+        if (reply->body.receipt.is_admitted) leases_.RecordWriterStamp(attempt.send_time, reply->body.stamp);
+        HandleAttemptResult(attempt, AttemptReply{reply->body.receipt,
+                                                  {.data_end = reply->body.data_end,
+                                                   .may_have_moved = reply->body.may_have_moved}});
+      }));
 }
 
 // An attempt's time includes its wait for the link. If that is too short, each request is sent just before
@@ -444,12 +453,7 @@ void StorageClient::HandleRedirect(PendingRequest& pending, bool is_bottleneck) 
 void StorageClient::HandleSuccess(PendingRequest& pending, const Attempt& attempt, AttemptReply result) {
   const StorageRequest& request = pending.request;
   if (request.kind == RequestKind::kRead) {
-    const Buffer& payload = result.reply.payload;
-    const bool is_omitted =
-        payload.empty() && result.reply.unwritten_ranges ==
-                               std::vector<ByteRange>{{request.offset, request.offset + request.length}};
-    if ((payload.size() != request.length && !is_omitted) || result.reply.valid_length > request.length ||
-        ComputeChecksum(payload.view()) != result.checksum) {
+    if (!result.is_intact) {
       if (pending.state != State::kBackingOff) return;
       return HandleFailure(pending, {ErrorCode::kUnavailable,
                                      fmt::format("data at offset {} of file {} was damaged in transit",
@@ -527,6 +531,7 @@ void StorageClient::CompleteRequest(PendingRequest& pending, Result<StorageReply
                                     TimePoint min_time) {
   Channel* blocked_channel = pending.state == State::kQueued ? pending.channel : nullptr;
   WithdrawRequest(pending);
+  if (pending.destination) pending.destination->Revoke();
   pending.request.write.may_have_taken_effect = pending.MayHaveTakenEffect();
   auto node = requests_.extract(pending.id);
   if (blocked_channel != nullptr) DrainChannel(*blocked_channel);

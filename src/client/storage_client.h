@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
+#include "client/attempt_payloads.h"
 #include "client/cluster_map_cache.h"
 #include "client/hedging_policy.h"
 #include "client/lease_client.h"
@@ -53,6 +54,8 @@ struct StorageRequest {
   uint32_t length = 0;
   uint32_t streaming_unit = 0;
   Buffer payload;
+  // For a read, may be null. A reply without holes may be copied to these `length` bytes before the callback.
+  char* destination = nullptr;
   std::optional<Version> version_limit;  // See WriteRequest.
   SettledPrefix settled_prefix;
   WriteIdentity write;
@@ -72,7 +75,8 @@ struct StorageReply {
   uint64_t data_end = 0;
   uint32_t valid_length = 0;
   uint32_t hole_end = 0;
-  Buffer payload;  // Verified against its checksum.
+  Buffer payload;          // Verified against its checksum.
+  bool is_copied = false;  // All bytes are valid and in StorageRequest::destination, and `payload` is empty.
   // For kDataEnd.
   Version next_version;
   SettledPrefix settled_prefix;
@@ -126,7 +130,8 @@ class StorageClient {
     uint64_t id = 0;
     StorageRequest request;
     StorageCallback done;
-    std::vector<uint32_t> checksums;
+    std::shared_ptr<WriteChecksums> checksums;
+    std::shared_ptr<ReadDestination> destination;  // May be null.
     State state = State::kBackingOff;
     Channel* channel = nullptr;  // Valid in kQueued.
     TimerId retry_timer = 0;
@@ -144,6 +149,11 @@ class StorageClient {
     std::optional<DiskId> avoided_disk;
     DiskId next_hop;  // The target, or the member that relays to it.
     std::string last_failure;
+
+    // The transport's threads may outlive this request, whose callback owns the destination.
+    ~PendingRequest() {
+      if (destination) destination->Revoke();
+    }
 
     bool MayHaveTakenEffect() const {
       return request.kind == RequestKind::kWrite &&
@@ -166,7 +176,7 @@ class StorageClient {
   struct AttemptReply {
     ServiceReceipt receipt;
     StorageReply reply;
-    uint32_t checksum = 0;
+    bool is_intact = false;
     bool is_redirected = false;
   };
 

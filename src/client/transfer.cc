@@ -308,6 +308,7 @@ class ReadTransfer final : public Transfer {
   };
 
   void SendPiece(Piece piece, StorageRequest request) override {
+    request.destination = piece.data;
     if (is_streaming_) {
       request.streaming_unit =
           access().file->layouts->FindLayout(request.target.object.segment)->layout().stripe_unit;
@@ -384,6 +385,7 @@ class ReadTransfer final : public Transfer {
                                              hole_end, access().handle->file())});
       }
     }
+    if (reply.is_copied) return EndPiece(piece);
     if (reply.payload.empty()) {
       std::memset(piece.data, 0, end - piece.offset);
     } else {

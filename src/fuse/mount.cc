@@ -1,5 +1,6 @@
 #include "fuse/mount.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
@@ -204,8 +205,9 @@ Result<void> RunMount(MountOptions options, std::unique_ptr<SavedMount> saved, T
   }
   const Result<ClusterConfig> config = LoadClusterConfig(options.config_path);
   FAIRFS_RETURN_IF_ERROR(config);
-  const Result<TransportOptions> transport_options = LoadClientTransportOptions(config->security);
+  Result<TransportOptions> transport_options = LoadClientTransportOptions(config->security);
   FAIRFS_RETURN_IF_ERROR(transport_options);
+  transport_options->max_io_thread_count = ChooseMaxIoThreadCount();
   const Result<uint64_t> read_ahead_bytes = ChooseReadAheadBytes();
   FAIRFS_RETURN_IF_ERROR(read_ahead_bytes);
   const std::unique_ptr<EventLoop> loop = EventLoop::Create();
@@ -219,6 +221,8 @@ Result<void> RunMount(MountOptions options, std::unique_ptr<SavedMount> saved, T
                      .closes_in_background = true,
                      .saved_session = is_resumed ? std::optional(saved->session) : std::nullopt,
                      .needs_buffer_grants = true});
+  // The transport's threads outlive the client.
+  const absl::Cleanup detach_payloads = [&] { transport->DetachPayloads(); };
   const RequestContext own_context{{geteuid(), getegid()}};
   if (is_resumed) {
     client.CallMetadata(KeepAliveRequest{own_context}, {kNoTimeout}, [](const Result<KeepAliveReply>&) {});

@@ -16,6 +16,7 @@
 #include <span>
 
 #include "common/thread_pool.h"
+#include "rpc/parallel_transport.h"
 #include "rpc/reactor.h"
 #include "rpc/tcp_transport.h"
 
@@ -126,10 +127,16 @@ class EpollEventLoop final : public Reactor {
     RequestShortTimeSlice();
     EpollEventLoop* const outer_loop = std::exchange(current_loop, this);
     while (!is_stopping_.load(std::memory_order_acquire)) {
-      HandleEvents();
+      std::array<epoll_event, kMaxEventCount> events;
+      const int event_count = WaitForEvents(events);
+      const TimePoint start_time = GetTime();
+      TakeRemoteTasks();
+      const bool is_busy = event_count > 0 || !tasks_.empty();
+      HandleEvents(std::span(events).first(std::max(event_count, 0)));
       RunDueTimers();
       for (int round = 0; round < kMaxTaskRoundCount && !tasks_.empty(); ++round) RunTasks(tasks_);
       RunTasks(turn_end_tasks_);
+      if (is_busy) busy_time_.store(GetBusyTime() + (GetTime() - start_time), std::memory_order_relaxed);
     }
     is_stopping_ = false;
     current_loop = outer_loop;
@@ -144,10 +151,12 @@ class EpollEventLoop final : public Reactor {
     if (current_loop == this) return Post(std::move(task));
     std::unique_lock lock(remote_mutex_);
     remote_tasks_.push_back(std::move(task));
-    const bool is_first = remote_tasks_.size() == 1;
+    has_remote_tasks_ = true;
     lock.unlock();
-    if (is_first) eventfd_write(wakeup_event_.get(), 1);
+    if (is_sleeping_ && is_sleeping_.exchange(false)) eventfd_write(wakeup_event_.get(), 1);
   }
+
+  Duration GetBusyTime() const override { return busy_time_.load(std::memory_order_relaxed); }
 
   void RunInBackground(absl::AnyInvocable<Task()> work) override {
     if (!background_pool_) background_pool_.emplace(kBackgroundThreadCount);
@@ -179,7 +188,8 @@ class EpollEventLoop final : public Reactor {
   void PollUntil(TimePoint time) override { poll_end_time_ = time; }
 
   std::unique_ptr<Transport> CreateTransport(const TransportOptions& options) override {
-    return CreateTcpTransport(*this, options);
+    return options.max_io_thread_count == 0 ? CreateTcpTransport(*this, options)
+                                            : CreateParallelTransport(*this, options);
   }
 
  private:
@@ -242,14 +252,15 @@ class EpollEventLoop final : public Reactor {
 
   // Blocks unless there is work already. Returns the result of epoll_wait.
   int WaitForEvents(std::span<epoll_event, kMaxEventCount> events) {
-    if (has_more_events_ || !tasks_.empty() || !turn_end_tasks_.empty()) return PollEvents(epoll_, events, 0);
+    if (has_more_events_ || has_remote_tasks_ || !tasks_.empty() || !turn_end_tasks_.empty())
+      return PollEvents(epoll_, events, 0);
     const TimePoint timer_time = timers_.empty() ? TimePoint::max() : timers_.begin()->first.first;
     const TimePoint now = GetTime();
     if (timer_time <= now) return PollEvents(epoll_, events, 0);
     const IdlePolicy policy = choose_idle_policy_();
     if (policy.socket_delay > 0s && now >= handshake_end_time_) {
       ArmWakeupTimer(std::min(timer_time, now + policy.socket_delay), now);
-      PollEvents(urgent_epoll_, events, -1);
+      SleepUntilEvent(urgent_epoll_, events);
       return PollEvents(epoll_, events, 0);
     }
     if (now >= contention_end_time_ && now < std::max(policy.poll_end_time, poll_end_time_)) {
@@ -258,7 +269,15 @@ class EpollEventLoop final : public Reactor {
       return count;
     }
     ArmWakeupTimer(timer_time, now);
-    return PollEvents(epoll_, events, -1);
+    return SleepUntilEvent(epoll_, events);
+  }
+
+  // This and PostFromAnyThread each set their flag before they read the other's, so no wake-up is lost.
+  int SleepUntilEvent(const FileDescriptor& epoll, std::span<epoll_event, kMaxEventCount> events) {
+    is_sleeping_ = true;
+    const int count = PollEvents(epoll, events, has_remote_tasks_ ? 0 : -1);
+    is_sleeping_ = false;
+    return count;
   }
 
   // A slow yield means that another thread needed this core, so polling pauses.
@@ -270,22 +289,21 @@ class EpollEventLoop final : public Reactor {
     contention_end_time_ = end_time + std::min(kPollPauseFactor * (end_time - start_time), kMaxPollPause);
   }
 
-  void HandleEvents() {
-    std::array<epoll_event, kMaxEventCount> events;
-    const int count = WaitForEvents(events);
-    has_more_events_ = count == kMaxEventCount;
-    for (int index = 0; index < count; ++index) {
-      const uint64_t id = events[index].data.u64;
-      if (id == 0) TakeRemoteTasks();
+  void HandleEvents(std::span<const epoll_event> events) {
+    has_more_events_ = events.size() == kMaxEventCount;
+    for (const epoll_event& event : events) {
+      const uint64_t id = event.data.u64;
       for (const Readiness readiness : {Readiness::kReadable, Readiness::kWritable}) {
-        if ((events[index].events & (GetEventMask(readiness) | EPOLLERR | EPOLLHUP)) == 0) continue;
+        if ((event.events & (GetEventMask(readiness) | EPOLLERR | EPOLLHUP)) == 0) continue;
         if (const auto watch = watches_.find(id); watch != watches_.end()) watch->second->Notify(readiness);
       }
     }
   }
 
   void TakeRemoteTasks() {
+    if (!has_remote_tasks_) return;
     const std::lock_guard lock(remote_mutex_);
+    has_remote_tasks_ = false;
     std::ranges::move(remote_tasks_, std::back_inserter(tasks_));
     remote_tasks_.clear();
   }
@@ -333,7 +351,10 @@ class EpollEventLoop final : public Reactor {
   std::vector<Task> running_tasks_;
   std::optional<ThreadPool> background_pool_;
   std::atomic<bool> is_stopping_ = false;
-  std::mutex remote_mutex_;
+  std::atomic<Duration> busy_time_{};
+  alignas(64) std::mutex remote_mutex_;  // Other threads write this cache line.
+  std::atomic<bool> has_remote_tasks_ = false;
+  std::atomic<bool> is_sleeping_ = false;
   std::vector<Task> remote_tasks_;  // Guarded by remote_mutex_.
 };
 

@@ -15,6 +15,10 @@ struct TransportOptions {
   Duration connect_timeout = 5s;  // Includes name resolution and the handshake.
   // Whether the loop busy-polls briefly after a call to a peer whose last reply was fast.
   bool polls_for_replies = false;
+  // While the loop is busy, up to this many threads send and receive large payloads. Each has its own
+  // outgoing connections and its own `max_buffered_bytes`.
+  uint32_t max_io_thread_count = 0;
+  uint32_t min_io_thread_count = 0;  // Used whatever the load.
 
   // Limits on all incoming connections together. Further connections are refused. If incomplete requests
   // and unsent replies exceed `max_buffered_bytes`, the connections that have stalled for longest close.
@@ -28,6 +32,9 @@ struct TransportOptions {
   // An incoming connection closes if it makes no progress on a request or reply for this long.
   Duration stall_timeout = 30s;
 };
+
+// Returns the I/O threads that a whole process should have: half of the cores that it may use, and at most 8.
+uint32_t ChooseMaxIoThreadCount();
 
 // How a loop waits. By default it sleeps until any event (journal/cpu-scheduling.md).
 struct IdlePolicy {
@@ -50,6 +57,8 @@ class EventLoop : public Executor {
   // Thread-safe.
   virtual void Stop() = 0;
   virtual void PostFromAnyThread(Task task) = 0;
+  // The total time of the completed turns, without waiting and polling.
+  virtual Duration GetBusyTime() const = 0;
 
   // Runs `on_readable` whenever `descriptor` is readable; it must drain the descriptor. The loop watches
   // a duplicate of `descriptor` until it is destroyed.

@@ -1,6 +1,7 @@
 // Request and reply messaging between processes.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -42,6 +43,17 @@ struct Peer {
 
 using RequestHandler = absl::AnyInvocable<void(const Peer&, Message, Callback<Message>)>;
 
+// Runs before the handler, possibly on several other threads at once. An error is the request's reply.
+using RequestCheck = std::function<Result<void>(const Message&)>;
+
+// The work on the payloads of one call. A transport may run and destroy the hooks on another thread, so that
+// the bytes are touched only where the socket copies them. Each may be null.
+struct CallHooks {
+  absl::AnyInvocable<void(Message&)> prepare_request;  // Runs before any byte is sent.
+  absl::AnyInvocable<void(Message&)> inspect_reply;  // Runs before the callback, unless the call has failed.
+  size_t reply_payload_size = 0;                     // The expected one.
+};
+
 // Bound to one executor; not thread-safe. Messages may be lost, duplicated or reordered. A retryable error
 // promises that the call had no effect, so a transport that may have delivered a request twice reports
 // kOutcomeUnknown in its place.
@@ -54,6 +66,18 @@ class Transport {
   virtual void Call(const Address& address, Lane lane, Message request, Duration timeout,
                     Callback<Message> done) = 0;
 
+  virtual void CallWithHooks(const Address& address, Lane lane, Message request, Duration timeout,
+                             CallHooks hooks, Callback<Message> done) {
+    if (hooks.prepare_request) hooks.prepare_request(request);
+    if (!hooks.inspect_reply) return Call(address, lane, std::move(request), timeout, std::move(done));
+    Call(address, lane, std::move(request), timeout,
+         [inspect_reply = std::move(hooks.inspect_reply),
+          done = std::move(done)](Result<Message> reply) mutable {
+           if (reply) inspect_reply(*reply);
+           done(std::move(reply));
+         });
+  }
+
   // Starts to connect, so that a later call does not wait for that. A failure is ignored.
   virtual void Connect(const Address& /*address*/, Lane /*lane*/) {}
 
@@ -63,6 +87,17 @@ class Transport {
 
   // Accepts requests on `address` and returns it with the chosen port if its port was 0.
   virtual Result<Address> Listen(const Address& address, RequestHandler handler) = 0;
+
+  // `check` may be empty.
+  virtual Result<Address> ListenWithCheck(const Address& address, RequestCheck check,
+                                          RequestHandler handler) {
+    if (!check) return Listen(address, std::move(handler));
+    return Listen(address, [check = std::move(check), handler = std::move(handler)](
+                               const Peer& peer, Message request, Callback<Message> done) mutable {
+      if (const Result<void> checked = check(request); !checked) return done(ForwardError(checked));
+      handler(peer, std::move(request), std::move(done));
+    });
+  }
 };
 
 }  // namespace fairfs

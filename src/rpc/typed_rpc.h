@@ -27,16 +27,21 @@ template <typename Request>
 using ReplyCallback = Callback<WithPayload<typename Request::Reply>>;
 
 template <typename Request>
+Callback<Message> DecodeReplyFor(ReplyCallback<Request> done) {
+  using Reply = typename Request::Reply;
+  return [done = std::move(done)](Result<Message> message) mutable {
+    if (!message) return done(ForwardError(message));
+    Result<Reply> reply = DecodeMessage<Reply>(message->body);
+    if (!reply) return done(ForwardError(reply));
+    done(WithPayload<Reply>{std::move(*reply), std::move(message->payload)});
+  };
+}
+
+template <typename Request>
 void SendRequest(Transport& transport, const Address& address, Lane lane, const Request& request,
                  Buffer payload, Duration timeout, ReplyCallback<Request> done) {
-  using Reply = typename Request::Reply;
   transport.Call(address, lane, Message{Request::kType, Encode(request), std::move(payload)}, timeout,
-                 [done = std::move(done)](Result<Message> message) mutable {
-                   if (!message) return done(ForwardError(message));
-                   Result<Reply> reply = DecodeMessage<Reply>(message->body);
-                   if (!reply) return done(ForwardError(reply));
-                   done(WithPayload<Reply>{std::move(*reply), std::move(message->payload)});
-                 });
+                 DecodeReplyFor<Request>(std::move(done)));
 }
 
 // Sends a request without a payload on the control lane.
@@ -89,11 +94,15 @@ class Dispatcher {
     });
   }
 
+  // Applies to later calls of Listen, and not to Dispatch.
+  void SetRequestCheck(RequestCheck check) { check_ = std::move(check); }
+
   // Serves the registered types on `address`. This object must outlive the transport's executor run.
   Result<Address> Listen(Transport& transport, const Address& address) {
-    return transport.Listen(address, [this](const Peer& peer, Message message, Callback<Message> done) {
-      Dispatch(peer, std::move(message), std::move(done));
-    });
+    return transport.ListenWithCheck(address, check_,
+                                     [this](const Peer& peer, Message message, Callback<Message> done) {
+                                       Dispatch(peer, std::move(message), std::move(done));
+                                     });
   }
 
   void Dispatch(const Peer& peer, Message message, Callback<Message> done) {
@@ -106,6 +115,7 @@ class Dispatcher {
 
  private:
   absl::flat_hash_map<MessageType, RequestHandler> routes_;
+  RequestCheck check_;
 };
 
 }  // namespace fairfs
