@@ -7,7 +7,6 @@
 #include "common/concurrent_loop.h"
 #include "migration/range_planner.h"
 #include "protocol/eviction_messages.h"
-#include "protocol/retirement.h"
 
 namespace fairfs {
 namespace {
@@ -194,16 +193,9 @@ Coroutine SegmentReader::ReadPiece(std::vector<ChunkExtent> extents, Callback<Co
 
 void SegmentReader::ReadUnit(ByteRange range, PieceParts& parts, Callback<void> done) {
   context_.client().storage.Submit(
-      BuildRead(range), [this, range, &parts, done = std::move(done)](const StorageRequest& sent,
-                                                                      Result<StorageReply> reply) mutable {
+      BuildRead(range),
+      [range, &parts, done = std::move(done)](const StorageRequest&, Result<StorageReply> reply) mutable {
         if (!reply) return done(ForwardError(reply));
-        const GroupInfo& group = *context_.map().FindGroup(sent.target.object.group);
-        // A new base would hide the loss.
-        if (!reply->unwritten_ranges.empty() &&
-            MayHaveLostWrites(stripes_.layout().bases, group.id, range.begin, group.lost_version)) {
-          return done(MakeError(ErrorCode::kCorrupt, "group {} may have lost a write at offset {} of file {}",
-                                group.id, range.begin, file_));
-        }
         std::vector<ByteRange> written_ranges;
         uint64_t begin = range.begin;
         for (const ByteRange& unwritten : ClipRanges(reply->unwritten_ranges, range)) {
