@@ -19,7 +19,7 @@ for reading and writing needs both, which makes it the only user. `AccessLeaseTa
 | A grant is a notice | A reply can be overtaken by the recall. Discarding such a grant never makes progress, and deferring the recall deadlocks if the request was retried. |
 | A recall is two notices | The drop of pages must end within the lease. The writes in flight can wait for a job's limit, and must not cost the writer its leases. |
 | The notice after each write stays | It carries the size, and covers a writer that went silent with a write in flight. |
-| Exclusive access waits for a silent writer's session, shared access only for its leases, or 1 s for a slow write | Only a dirty page can lose data to a late write. |
+| Exclusive access waits until a silent writer is fenced, shared access only for its leases, or 1 s for a slow write | Only a dirty page can lose data to a late write. |
 | The copies of original pages stay | Every election and every pause of 2.2 s ends the leases. Without the copies those stores would fail or replace other bytes. |
 | Truncations take no right | The leader orders them, the notice drops the pages before the reply, and a write-back cannot extend a file. |
 
@@ -81,7 +81,7 @@ The figures are from one machine at a load average of about 100. `tests/mount_mo
 ## Costs
 
 - Another mount's page read now drops dirty pages, as its write did before. That widens LOSS8 for a direct read from another file system.
-- A page read through a writable descriptor waits up to 20 s for a dead writer, where it waited 2.6 s ([HANG130](bugs/hang130-dead-writer-delays-exclusive-pages.md)).
+- A page read through a writable descriptor waited up to 20 s for a dead writer, until the storage servers fenced it ([HANG130](bugs/hang130-dead-writer-delays-exclusive-pages.md)).
 - Nodes that map one file at the same time take turns, where they merged bytes.
 
 ## Measurements

@@ -1,4 +1,4 @@
-# LOSS37: writes under a lost lock after servers were added (narrowed)
+# LOSS37: writes under a lost lock after servers were added
 
 Found by a model tester.
 
@@ -36,12 +36,18 @@ After 60 s without a leader, a client that reaches no whole group, not even [thr
 A new client could rely on those until their silence had lasted 60 s. It now counts no server whose map precedes the restore, and a silent server whose map precedes the attachment does not answer.
 Test: `ClientDoesNotRelyOnServersThatHaveMissedARestore`, in virtual time, for the first kind.
 
-**Still open.** An operator can run `disk accept-loss` for most servers and drain them while they keep running behind a partition. After a change of the leader, a client on their side
-and another one then hold the same lock (`KnownIssueClientReliesOnRunningServersWhoseLossWasAccepted`, expected to fail). No message crosses the partition, so no protocol avoids that.
+**The last case.** An operator could run `disk accept-loss` for most servers and drain them while they keep running behind a partition. After a change of the leader, a client on their side
+and another one then held the same lock. No message crosses the partition.
 The client sees what it sees in `LockedWriteNeedsNoLeaderInALongOutage`, where it must go on. The leader sees servers and a client that are lost for good, whose lock must end.
 
 **Failed attempts.** Requiring a whole group from the start of an outage failed five tests, among them `RestartedStorageServerDoesNotHideAnOutage`.
 
-**Two ways to make it a wait,** both on paper. A client with locks could stop after 60 s unless every storage server answers. But metadata hosts are usually storage hosts too, so every locked writer, such as HDF5, would stall in an ordinary long outage.
-Or the leader could keep the locks of all sessions that were silent when a whole group was given up. That needs a command to evict a client, or a dead client's locks would stay for good; it is the better way once there is one.
-The cut-off client's writes reach only the copies that were given up, so they cannot damage the next holder's data.
+**Rejected, on paper.** A client with locks could stop after 60 s unless every storage server answers. But metadata hosts are usually storage hosts too, so every locked writer, such as HDF5, would stall in an ordinary long outage.
+
+**Fix: a wait.** The leader stores the map version of the last accepted loss, and tells it in each open and keep-alive. A client that knows it takes no server with an earlier map for a witness, and repeats it in every request.
+A session that has locks and has not repeated it does not expire. `fairfs client list` shows it as `retained`, and `fairfs client evict --powered-off` ends it.
+Marking only the sessions that were silent at the command would miss a client that hears both sides, keeps its old map and is cut off later.
+Tests: `LockOfAClientThatHasMissedAnAcceptedLossLastsUntilItsEviction`, which was the expected failure, and `ClientThatKnowsOfAnAcceptedLossDoesNotRelyOnThoseServers`.
+The cost is 8 bytes in each metadata request, and an eviction for each lock holder that has died in the 20 s before the command, or while most servers were silent.
+
+**Eviction** cannot rely on a message to the client. The leader stores a flag, refuses the client's requests, and lets the session expire, so the client's own lease has ended first. Its locks are not kept for restoration.

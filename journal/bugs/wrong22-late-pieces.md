@@ -26,8 +26,11 @@ They use virtual time; no real clock was stepped. After a step back, a server co
 **A server whose clock is behind from its start** admitted a late piece from a client that used its own clock or the leader's. Each heartbeat reply now has the leader's time, and a
 server measures the age with the latest clock that it has seen. A client discards its estimate for a disk that has restarted or is new, and for all disks if its first map comes over 2 s after
 its last open. Tests: `LateWriteIsRefusedIfTheServersClockIsBehind` and `LateWriteIsRefusedIfTheServerRestartedWithAnEarlierClock`, in virtual time. The first writes to such a disk are sent twice.
-The fence assumes that a change of leader and a server's restart do not both fall in those 2 s. A write without a send time is refused since wire format 4.
-`KnownIssueLateWriteWithTheTimeOfAnUnknownClockIsAdmitted` shows the rest. The fix is to use no wall clock: a send time names a monotonic clock, that of the shard's run or of the leader's term,
-and a shard refuses one that it does not know.
+That fence still failed if a change of leader and a server's restart both fell in those 2 s.
+
+**The final fix uses no wall clock**, and replaces the last three paragraphs and their tests. A send time is a lower bound on a named monotonic clock (`ClockReading`): that of the shard's run, from its last reply, or that of the leader's term,
+from the last open or keep-alive. A write carries both, and a shard admits it only if it knows one of them to be recent. Tests: `WriteWithAnUnknownClockIsRefused`, which was the expected failure, and
+`WriteIsSentTwiceOnlyIfNeitherClockIsKnown`. Requests grow by 24 bytes and replies by 15. A reading loses a sixth of its age to the assumed drift, so after 9 minutes without a leader an idle writer's first write is sent twice.
+A first version sent only the newer reading. That needed a rule for a shard that does not hear the client's leader.
 
 **Rejected.** A new generation for the file would block its opens and size queries while it visits every object, and for good if a group is unavailable.

@@ -16,3 +16,12 @@
 - **Tests.** `ClockFaultTest` (steps in both directions, with an election, a restart or a new leader with a wrong clock, and both orders of the write and the explicit time) and `ReportAfterAnElectionKeepsTheTimeOfTheLastWrite`.
 - **Cost.** 8 bytes in each handle, and four readings of a clock for each request. Errors below 100 ms are not corrected.
 - **Rejected, on paper.** Monotonic clocks alone are only as exact as the round trip of the open, which is worse than synchronized wall clocks without any fault. A notice to every writer would be exact, but makes `utimensat` wait for a dead one.
+
+## A slow open
+
+- **Cause.** A handle knew the leader's time only within the round trip of its open, which includes a commit and can wait for seconds. With a wrong clock, the time of a write could be that far off.
+- **Fix.** Each `KeepAliveReply` has the `ReportClock`'s time, and a writable open sends one at once unless the client has a sample from the last interval. A handle's clock moves only if it is outside the sample's bounds,
+  so synchronized clocks are left alone. A sample with a shorter round trip also corrects the unreported writes. The others correct only drift, which nothing did before.
+- **Tests.** `SlowOpenKeepsTheOrderOfAWriteAndAnExplicitTime`, which was the expected failure, and `SlowOpenUsesTheClockSampleOfAnEarlierOne`.
+- **Cost.** At most one more request for each keep-alive interval and client. No call waits for it.
+- **The limit.** With a wrong clock, the order is exact only up to the shortest round trip to the leader. A host cannot tell a slow request from a slow reply, so no exchange of times does better.

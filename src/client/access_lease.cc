@@ -19,6 +19,13 @@ void AccessLease::WaitUntilWritable(std::shared_ptr<HandleState> handle, const D
   context_.executor.Post([self = shared_from_this()] { self->Advance(); });
 }
 
+void AccessLease::RequestWriting(std::shared_ptr<HandleState> handle) {
+  if (MayWrite() ||
+      std::ranges::any_of(waiters_, [](const Waiter& waiter) { return waiter.rights.may_write; }))
+    return;
+  WaitUntilWritable(std::move(handle), context_.MakeSharedDeadline(), [](const Result<void>&) {});
+}
+
 void AccessLease::AcquirePages(std::shared_ptr<HandleState> handle, bool is_exclusive, Callback<void> done) {
   waiters_.push_back({std::move(handle),
                       {.may_cache_pages = true, .may_write = is_exclusive},

@@ -17,6 +17,8 @@ class AccessLease : public std::enable_shared_from_this<AccessLease> {
   bool MayWrite() const;
   // Invokes `done` once that holds, or the cluster has no leader and so no client has pages.
   void WaitUntilWritable(std::shared_ptr<HandleState> handle, const Deadline& deadline, Callback<void> done);
+  // For a write in flight, which storage servers may refuse until the next grant.
+  void RequestWriting(std::shared_ptr<HandleState> handle);
   // Invokes `done` at the grant, before the recall that ends it. Fails if the lease epoch ends first.
   void AcquirePages(std::shared_ptr<HandleState> handle, bool is_exclusive, Callback<void> done);
 

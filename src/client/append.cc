@@ -2,13 +2,15 @@
 #include "client/append_lock.h"
 #include "client/appending.h"
 #include "client/transfer.h"
+#include "common/backoff.h"
 
 namespace fairfs {
 namespace {
 
 // Every write is conditional, and takes effect only in the session in which the leader has allowed it. The
 // head is the part of the record that one atomic write covers with any stripe unit. A record with a tail
-// reserves its range.
+// reserves its range. Any other is accepted only during its lease on the lock, and a reservation waits for
+// the accepted ones, so none can take the head of a reserved range.
 class Append : public std::enable_shared_from_this<Append> {
  public:
   Append(HandleAccess access, std::span<const char> data, std::shared_ptr<ByteRange> prefix,
@@ -30,21 +32,23 @@ class Append : public std::enable_shared_from_this<Append> {
  private:
   void QueryEnd() {
     loss_count_ = access_.handle->loss_count();
-    access_.file->sizes->Query(*access_.handle, deadline_,
-                               [this, self = shared_from_this()](Result<SizeSnapshot> snapshot) {
-                                 if (!snapshot) return Finish(ForwardError(snapshot));
-                                 generation_ = snapshot->generation;
-                                 access_.file->layouts->ObserveGeneration(generation_);
-                                 offset_ = snapshot->attributes.size;
-                                 end_ = offset_ + data_.size();
-                                 ClaimRange();
-                               });
+    access_.file->sizes->Query(
+        *access_.handle, deadline_, [this, self = shared_from_this()](Result<SizeSnapshot> snapshot) {
+          if (!snapshot) return Finish(ForwardError(snapshot));
+          generation_ = snapshot->generation;
+          access_.file->layouts->ObserveGeneration(generation_);
+          offset_ = snapshot->attributes.size;
+          end_ = offset_ + data_.size();
+          if (!snapshot->has_pending_append || !NeedsReservation()) return ClaimRange();
+          context_.executor.ScheduleAfter(ComputeBackoff(context_.executor, wait_count_++),
+                                          [self] { self->QueryEnd(); });
+        });
   }
 
   size_t GetHeadLength() const {
     return std::min<uint64_t>(data_.size(), kMinStripeUnit - offset_ % kMinStripeUnit);
   }
-  bool HasTail() const { return GetHeadLength() < data_.size(); }
+  bool NeedsReservation() const { return GetHeadLength() < data_.size() || has_outlasted_lease_; }
   bool HasLostSession() const { return access_.handle->loss_count() != loss_count_; }
 
   // A size that was read without the lock may lie inside another append.
@@ -52,7 +56,7 @@ class Append : public std::enable_shared_from_this<Append> {
     Result<void> checked = CheckWriteRange(*access_.file, offset_, data_.size());
     if (checked) checked = access_.handle->CheckLocks(lock_loss_count_);
     if (!checked) return Finish(ForwardError(checked));
-    if (!HasTail()) {
+    if (!NeedsReservation()) {
       return lock_->Verify(deadline_, [this, self = shared_from_this()](Result<bool> is_held) {
         if (!is_held) return Finish(ForwardError(is_held));
         *is_held ? WriteHead() : AcquireLock();
@@ -79,7 +83,9 @@ class Append : public std::enable_shared_from_this<Append> {
   }
 
   AppendPart MakePart() const {
-    return {.generation = generation_, .is_reserved = HasTail(), .loss_count = loss_count_};
+    AppendPart part{.generation = generation_, .is_reserved = NeedsReservation(), .loss_count = loss_count_};
+    if (!part.is_reserved) part.get_lease_end_time = [lock = lock_] { return lock->lease_end_time(); };
+    return part;
   }
 
   // Two appends with the same offset conflict in their heads, so the loser has written nothing.
@@ -89,9 +95,11 @@ class Append : public std::enable_shared_from_this<Append> {
                         [this, self = shared_from_this()](const Result<void>& written) {
                           if (written) return WriteTail(offset_ + GetHeadLength());
                           const ErrorCode code = written.error().code;
-                          if (code == ErrorCode::kAlreadyExists && HasTail() && HasLostSession())
+                          if (code == ErrorCode::kAlreadyExists && NeedsReservation() && HasLostSession())
                             return ResumeHead();
-                          // Another write or a truncation came first, or the session has expired.
+                          has_outlasted_lease_ |= context_.executor.GetTime() >= lock_->lease_end_time();
+                          // Another write or a truncation came first, or the lease or the session has
+                          // expired.
                           if (code == ErrorCode::kAlreadyExists || code == ErrorCode::kStaleGeneration)
                             return AcquireLock();
                           Finish(ForwardError(written));
@@ -198,6 +206,8 @@ class Append : public std::enable_shared_from_this<Append> {
   uint64_t generation_ = 0;
   uint64_t offset_ = 0;
   uint64_t end_ = 0;  // Of the record, or the lowest size of the truncations that have followed its head.
+  uint32_t wait_count_ = 0;           // For pending appends.
+  bool has_outlasted_lease_ = false;  // The next attempt may be as slow, so it has a reservation.
   bool has_begun_writing_ = false;
   bool may_tail_unit_be_stored_ = false;
   bool has_ended_ = false;

@@ -49,7 +49,8 @@ void AppendLock::RequestLock(const Deadline& deadline, std::optional<uint64_t> w
 }
 
 void AppendLock::Verify(const Deadline& deadline, Callback<bool> done) {
-  if (context_.executor.GetTime() < lease_end_time_) return done(true);
+  // The rest of the lease is for the write.
+  if (context_.executor.GetTime() + kAppendLeaseDuration / 2 < lease_end_time_) return done(true);
   Reserve(/*generation=*/0, /*end=*/0, deadline,
           [deadline, done = std::move(done)](Result<AppendReservation> reply) mutable {
             if (reply) return done(reply->is_held);
@@ -62,7 +63,12 @@ void AppendLock::Reserve(uint64_t generation, uint64_t end, const Deadline& dead
                          Callback<AppendReservation> done) {
   access_.handle->CallWithHandle(
       ReserveAppendRequest{.file = access_.handle->file(), .generation = generation, .end = end}, deadline,
-      std::move(done));
+      [self = shared_from_this(), send_time = context_.executor.GetTime(),
+       done = std::move(done)](Result<AppendReservation> reply) mutable {
+        if (reply && reply->is_held && self->lease_end_time_ != TimePoint::min())
+          self->lease_end_time_ = std::max(self->lease_end_time_, send_time + kAppendLeaseDuration);
+        done(std::move(reply));
+      });
 }
 
 void AppendLock::ScheduleRenewal() {

@@ -19,6 +19,8 @@ class AppendLock : public std::enable_shared_from_this<AppendLock> {
                std::optional<uint64_t> write_offset = std::nullopt);
   // Returns whether the lock has been held from its grant until this call. May run `done` at once.
   void Verify(const Deadline& deadline, Callback<bool> done);
+  // No other client gets the lock before this time.
+  TimePoint lease_end_time() const { return lease_end_time_; }
   // Sends a ReserveAppendRequest.
   void Reserve(uint64_t generation, uint64_t end, const Deadline& deadline, Callback<AppendReservation> done);
   // Continues the renewals for another progress timeout.

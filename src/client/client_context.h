@@ -24,7 +24,7 @@ struct ClientContext {
         deadlines(executor),
         metadata(executor, transport, options.metadata_addresses, options.timeout, options.saved_session),
         map_cache(executor, transport, metadata),
-        session(executor, metadata),
+        session(*this),
         leases(
             executor, transport, metadata, map_cache,
             [this](const LeaseNotice& notice, NoticeCallback done) {

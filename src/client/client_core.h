@@ -28,6 +28,7 @@ struct ClientCoreOptions {
   std::optional<SavedSession> saved_session;  // Continues it in place of starting one.
   // Buffers writes only under a BufferGrant, so that other clients' writes are never reordered with them.
   bool needs_buffer_grants = false;
+  std::string description;  // For `fairfs client list`.
 };
 
 // Returns $FAIRFS_READ_AHEAD, or else a quarter of the available memory.

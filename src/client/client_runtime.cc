@@ -97,8 +97,11 @@ Result<std::shared_ptr<ClientRuntime>> ClientRuntime::Create(const ClientOptions
 
   std::shared_ptr<ClientRuntime> runtime(new ClientRuntime(), &ClientRuntime::Destroy);
   runtime->caller_ = {.credentials = GetProcessCredentials(), .job = ChooseJob(options)};
-  const ClientCoreOptions core_options{config->ListMetadataAddresses(), options.timeout,
-                                       /*is_zero_copy=*/true, *read_ahead_bytes / options.thread_count};
+  const ClientCoreOptions core_options{.metadata_addresses = config->ListMetadataAddresses(),
+                                       .timeout = options.timeout,
+                                       .is_zero_copy = true,
+                                       .max_read_ahead_bytes = *read_ahead_bytes / options.thread_count,
+                                       .description = DescribeProcess()};
   for (uint32_t index = 0; index < options.thread_count; ++index) {
     Result<std::unique_ptr<EventLoop>> loop = EventLoop::TryCreate();
     if (!loop) return ForwardError(loop);

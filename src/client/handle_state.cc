@@ -29,13 +29,14 @@ HandleState::HandleState(ClientContext& context, const OpenRequest& request, con
       source_{NoteTracker(ClientId{context.executor.GenerateRandom()}, context.executor.GetTime())},
       report_(report) {
   SetCapability(reply.file.capability);
-  if (reply.leader_time)
-    leader_clock_.RecordReply(*reply.leader_time, context.executor.GetTime() - send_time);
-  if (reply.leader_time) context.storage.RecordLeaderTime(*reply.leader_time);
+  RecordLeaderState(send_time, reply);
   // A retry may have got the recorded reply of a session that has expired since.
   may_be_lost_ = true;
   RecordConfirmation(send_time, reply.file.generation);
   source_.may_write = [this](bool ignores_lost_locks) { return MayWrite(ignores_lost_locks); };
+  source_.request_write_access = [this] {
+    if (!is_closed_) context_.open_files.at(file())->access_lease->RequestWriting(shared_from_this());
+  };
 }
 
 SavedHandle HandleState::Save() const {
@@ -49,6 +50,22 @@ SavedHandle HandleState::Save() const {
           .locks = locks_,
           .has_lost_lock = has_lost_lock_,
           .leader_clock_offset = leader_clock_.GetOffset()};
+}
+
+void HandleState::RecordLeaderState(TimePoint send_time, const OpenReply& reply) {
+  if (!reply.leader_time) return;
+  const TimePoint now = context_.executor.GetTime();
+  leader_clock_.RecordReply(*reply.leader_time, now - send_time);
+  leader_clock_id_ = reply.leader_clock.clock_id;
+  report_clock_offset_ = *reply.leader_time - reply.report_time;
+  context_.storage.SetLeaderClock({reply.leader_clock, now});
+  context_.metadata.RecordLossMapVersion(reply.loss_map_version);
+}
+
+void HandleState::CorrectClock(const ReportClockSample& sample) {
+  if (!is_writable() || leader_clock_id_ == 0) return;
+  const Duration change = leader_clock_.Correct(sample, report_clock_offset_);
+  if (report_.modification_time) *report_.modification_time += change;
 }
 
 void HandleState::SetCapability(const Capability& capability) {
@@ -220,8 +237,7 @@ void HandleState::HandleReopenReply(TimePoint send_time, Result<OpenReply> reply
           {ErrorCode::kIoError,
            "a restore or an accepted loss of the metadata may have undone the layout of the data"});
     }
-    if (reply->leader_time)
-      leader_clock_.RecordReply(*reply->leader_time, context_.executor.GetTime() - send_time);
+    RecordLeaderState(send_time, *reply);
     SetCapability(reply->file.capability);
     RecordConfirmation(send_time, reply->file.generation);
     if (!is_closed_ && is_writable()) context_.open_files.at(file())->write_lease->Reclaim();

@@ -101,6 +101,11 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   void VerifyLocks(uint64_t loss_count, const Deadline& deadline, Callback<void> done);
   void RestoreState(const SavedHandle& saved);
 
+  // That of the leader that has opened the handle.
+  uint64_t leader_clock_id() const { return leader_clock_id_; }
+  // The open's round trip, which includes a commit, bounds the times of the writes only loosely.
+  void CorrectClock(const ReportClockSample& sample);
+
   // See OpenRequest::will_prepare_write.
   void SetWillPrepareWrite(bool will_prepare_write) { open_request_.will_prepare_write = will_prepare_write; }
 
@@ -133,6 +138,7 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   void SetCapability(const Capability& capability);
   void RecordConfirmation(TimePoint send_time, uint64_t generation);
   void RecordLockLoss();
+  void RecordLeaderState(TimePoint send_time, const OpenReply& reply);
   void SendClose(Callback<void> done);
   // Replaces `lost_id`, unless that has happened already.
   void Reopen(HandleId lost_id, const Deadline& deadline, Callback<void> done);
@@ -159,6 +165,8 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   RequestSource source_;
   WriteReport report_;
   LeaderClock leader_clock_{context_.executor};
+  uint64_t leader_clock_id_ = 0;    // Zero for a saved handle.
+  Duration report_clock_offset_{};  // Added to the ReportClock, it gives `leader_clock_`.
   uint64_t written_bytes_ = 0;
   bool has_buffered_writes_ = false;
   uint64_t write_count_ = 0;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "client/test_fixture.h"
 
 namespace fairfs {
@@ -67,13 +65,13 @@ class LateWriteTest : public ClientTest {
     EXPECT_FALSE(HasOtherWriters());
   }
 
-  // Delays a write by 3 minutes, and adds `clock_lead` to its send time. Returns whether it has taken effect.
-  bool DeliverWriteAfterPause(Duration clock_lead) {
+  // Delays a write by 3 minutes, and then calls `change`. Returns whether it has taken effect.
+  bool DeliverWriteAfterPause(const std::function<void(WriteRequest&)>& change = [](WriteRequest&) {}) {
     writer->Write(0, std::string_view("late"), {kNoTimeout}, [](const Result<void>&) {});
     isolated_hosts.insert("first");
     executor.RunFor(3min);
     WriteRequest write = Decode<WriteRequest>(held_request.second.body).value();
-    write.send_time += clock_lead;
+    change(write);
     held_request.second.body = Encode(write);
     EXPECT_OK(Wait<Message>([&](auto done) {
       second.transport.Call(held_request.first, Lane::kData, held_request.second, 1s, std::move(done));
@@ -137,23 +135,6 @@ TEST_F(LateWriteTest, WriteThatArrivesAfterTheLastNoticeIsRefused) {
   EXPECT_EQ(Read(*reader, 0, 10), "");
 }
 
-TEST_F(LateWriteTest, LateWriteIsRefusedIfTheWritersClockIsAhead) {
-  const auto hold_write = std::exchange(first.transport.interceptor,
-                                        [](const Address&, const Message& request, Callback<Message>& done) {
-                                          if (request.type != OpenRequest::kType) return false;
-                                          done = [done = std::move(done)](Result<Message> reply) mutable {
-                                            OpenReply body = Decode<OpenReply>(reply.value().body).value();
-                                            body.leader_time = body.leader_time.value() - 3min;
-                                            reply->body = Encode(body);
-                                            done(std::move(reply));
-                                          };
-                                          return false;
-                                        });
-  writer = Open(first);
-  first.transport.interceptor = hold_write;
-  EXPECT_FALSE(DeliverWriteAfterPause(/*clock_lead=*/3min));
-}
-
 TEST_F(LateWriteTest, ReadUpdatesTheAccessTimeIfTheReadersClockIsBehind) {
   executor.RunFor(1s);
   reader->RecordRead();
@@ -181,14 +162,14 @@ TEST_F(LateWriteTest, ReadUpdatesTheAccessTimeIfTheReadersClockIsBehind) {
 
 TEST_F(LateWriteTest, LateWriteIsRefusedAfterTheServersClockStepsBack) {
   executor.ScheduleAfter(1min, [this] { executor.StepWallClock(-3min); });
-  EXPECT_FALSE(DeliverWriteAfterPause(/*clock_lead=*/0s));
+  EXPECT_FALSE(DeliverWriteAfterPause());
 }
 
 TEST_F(LateWriteTest, LateWriteIsRefusedIfTheWritersClockSteppedForward) {
   executor.StepWallClock(2min);
   // The executor is shared, so the step is undone after the last retry and before the server reads its clock.
   executor.ScheduleAfter(1min, [this] { executor.StepWallClock(-2min); });
-  EXPECT_FALSE(DeliverWriteAfterPause(/*clock_lead=*/0s));
+  EXPECT_FALSE(DeliverWriteAfterPause());
 }
 
 TEST_F(LateWriteTest, NoticesContinueAfterTheLeadersClockStepsForward) {
@@ -203,90 +184,42 @@ TEST_F(LateWriteTest, NoticesContinueAfterTheLeadersClockStepsForward) {
   ExpectEndOfNotices();
 }
 
-// The servers' clocks have been behind the writer's and the leader's from their start.
-TEST_F(LateWriteTest, LateWriteIsRefusedIfTheServersClockIsBehind) {
-  for (StorageServer& server : servers) {
-    server.transport.interceptor = [](const Address&, const Message& request, Callback<Message>& done) {
-      if (request.type != HeartbeatRequest::kType) return false;
-      done = [done = std::move(done)](Result<Message> reply) mutable {
-        HeartbeatReply body = Decode<HeartbeatReply>(reply.value().body).value();
-        body.leader_time = body.leader_time.value() + 3min;
-        reply->body = Encode(body);
-        done(std::move(reply));
-      };
-      return false;
-    };
-  }
-  EXPECT_FALSE(DeliverWriteAfterPause(/*clock_lead=*/3min));
+// The writer's wall clock is ahead of the servers' by the length of its pause.
+TEST_F(LateWriteTest, LateWriteIsRefusedIfTheWallClockStepsBackAfterTheOpen) {
+  executor.StepWallClock(3min);
+  writer = Open(first);
+  executor.StepWallClock(-3min);
+  EXPECT_FALSE(DeliverWriteAfterPause());
 }
 
-// The writer's map shows restarts, after which the servers' clocks and the leader's are behind its estimate.
-TEST_F(LateWriteTest, LateWriteIsRefusedIfTheServerRestartedWithAnEarlierClock) {
-  std::vector<DiskInfo> disks = Call(second, GetClusterStatusRequest()).value().map.disks;
-  for (DiskInfo& disk : disks) ++disk.incarnation;
-  const auto hold_write = std::exchange(
-      first.transport.interceptor, [disks](const Address&, const Message& request, Callback<Message>& done) {
-        if (request.type != GetClusterMapRequest::kType) return false;
-        done = [disks, done = std::move(done)](Result<Message> reply) mutable {
-          ClusterMapUpdate body = Decode<ClusterMapUpdate>(reply.value().body).value();
-          body.disks = disks;
-          reply->body = Encode(body);
-          done(std::move(reply));
-        };
-        return false;
-      });
-  // This file has a new group, so the client fetches the map.
-  const OpenRequest request{.path = {.path = "other"},
-                            .is_writable = true,
-                            .create = true,
-                            .policy = LayoutPolicy{.servers = {ServerId{0}, ServerId{1}}}};
-  const auto other_file =
-      Wait<std::shared_ptr<FileHandle>>([&](auto done) { first.core.Open(request, 0, {}, std::move(done)); });
-  ASSERT_OK(Write(*other_file.value(), 0, "a"));
-  first.transport.interceptor = hold_write;
-  EXPECT_FALSE(DeliverWriteAfterPause(/*clock_lead=*/3min));
-}
-
-TEST_F(LateWriteTest, LateWriteWithoutSendTimeIsRefused) {
-  writer->Write(0, std::string_view("late"), {kNoTimeout}, [](const Result<void>&) {});
-  isolated_hosts.insert("first");
-  executor.RunFor(3min);
-  WriteRequest write = Decode<WriteRequest>(held_request.second.body).value();
-  write.send_time = {};
-  held_request.second.body = Encode(write);
-  ASSERT_OK(Wait<Message>([&](auto done) {
-    second.transport.Call(held_request.first, Lane::kData, held_request.second, 1s, std::move(done));
+// The time is recent on the shard's clock, but it is that of another leader or of an earlier run of the
+// shard.
+TEST_F(LateWriteTest, WriteWithAnUnknownClockIsRefused) {
+  EXPECT_FALSE(DeliverWriteAfterPause([this](WriteRequest& write) {
+    write.send_time = write.leader_send_time = {write.leader_send_time.clock_id + 2, executor.GetTime()};
   }));
-  EXPECT_EQ(Read(*reader, 0, 10), "");
 }
 
-// WRONG22. The writer's estimate is from a leader whose clock was ahead, and which this run of the shard has
-// never heard.
-TEST_F(LateWriteTest, KnownIssueLateWriteWithTheTimeOfAnUnknownClockIsAdmitted) {
-  const bool has_taken_effect = DeliverWriteAfterPause(/*clock_lead=*/3min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_taken_effect), "has_taken_effect");
+TEST_F(LateWriteTest, WriteWithoutAClockIsRefused) {
+  EXPECT_FALSE(DeliverWriteAfterPause([this](WriteRequest& write) {
+    write.send_time = write.leader_send_time = {0, executor.GetTime()};
+  }));
 }
 
-TEST_F(LateWriteTest, WriterWithAWrongClockAdoptsThatOfTheServer) {
-  for (const Duration skew : {Duration(1h), Duration(-1h)}) {
-    first.transport.interceptor = [this, skew](const Address& address, const Message& request,
-                                               Callback<Message>& done) {
-      if (request.type != WriteRequest::kType) return false;
-      WriteRequest write = Decode<WriteRequest>(request.body).value();
-      write.send_time += skew;
-      second.transport.Call(address, Lane::kData, {request.type, Encode(write), request.payload}, 1s,
-                            [skew, done = std::move(done)](Result<Message> reply) mutable {
-                              WriteReply body = Decode<WriteReply>(reply.value().body).value();
-                              if (body.server_time) *body.server_time -= skew;
-                              reply->body = Encode(body);
-                              done(std::move(reply));
-                            });
-      return true;
-    };
+TEST_F(LateWriteTest, WriteIsSentTwiceOnlyIfNeitherClockIsKnown) {
+  first.transport.interceptor = nullptr;
+  const auto count_attempts = [this] {
     const size_t call_count = first.transport.call_counts[WriteRequest::kType];
     EXPECT_OK(Write(*writer, 0, "data", {5s}));
-    EXPECT_EQ(first.transport.call_counts[WriteRequest::kType], call_count + 2);
-  }
+    return first.transport.call_counts[WriteRequest::kType] - call_count;
+  };
+  EXPECT_EQ(count_attempts(), 1);
+  executor.RunFor(16min);
+  EXPECT_EQ(count_attempts(), 1);
+  isolated_hosts = {"metadata"};
+  executor.RunFor(16min);
+  EXPECT_EQ(count_attempts(), 2);
+  EXPECT_EQ(count_attempts(), 1);
 }
 
 TEST_F(LateWriteTest, IdleWriterCausesNoNotices) {

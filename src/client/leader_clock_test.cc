@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "client/test_fixture.h"
 #include "fakes/forwarding_executor.h"
 
@@ -60,9 +58,13 @@ TEST_P(LeaderClockTest, LaterOfAWriteAndAnExplicitTimePrevails) {
   EXPECT_TRUE(IsOrderKept(/*open_delay=*/1ms));
 }
 
-TEST_P(LeaderClockTest, KnownIssueSlowOpenMisordersAWriteAndAnExplicitTime) {
-  const bool is_order_kept = IsOrderKept(/*open_delay=*/400ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_order_kept), "is_order_kept");
+TEST_P(LeaderClockTest, SlowOpenKeepsTheOrderOfAWriteAndAnExplicitTime) {
+  EXPECT_TRUE(IsOrderKept(/*open_delay=*/400ms));
+}
+
+TEST_P(LeaderClockTest, SlowOpenUsesTheClockSampleOfAnEarlierOne) {
+  EXPECT_TRUE(IsOrderKept(/*open_delay=*/1ms));
+  EXPECT_TRUE(IsOrderKept(/*open_delay=*/400ms));
 }
 
 INSTANTIATE_TEST_SUITE_P(Skews, LeaderClockTest, testing::Values(Duration(2s), Duration(-2s)));

@@ -19,7 +19,6 @@ constexpr size_t kWitnessCount = 7;
 constexpr size_t kMinOtherDomainCount = 2;
 constexpr Duration kMinSilence = 4 * kHeartbeatInterval;
 constexpr Duration kQuestionTimeout = 400ms;
-constexpr Duration kAnswerLifetime = 1s;
 
 // Whether some group has all its members on `servers`. No leader can move that group without them, so they
 // cannot all have been drained, after which a leader would take them for stopped.
@@ -35,7 +34,8 @@ bool HoldWholeGroup(const ClusterMap& map, const std::set<ServerId>& servers) {
 
 struct LeaderWitness::Round {
   uint64_t map_version = 0;
-  // A server with an earlier map has missed the restore, and the restored leader may not wait for it.
+  // A server with an earlier map has missed a restore or an accepted loss, and the leader may not wait for
+  // it.
   uint64_t min_map_version = 0;
   std::vector<DiskInfo> disks;
   std::vector<std::pair<ServerId, Relay>> relays;
@@ -47,16 +47,17 @@ struct LeaderWitness::Round {
   bool is_map_stale = false;
 };
 
-std::optional<LeaderWitness::Outage> LeaderWitness::FindOutage(TimePoint reply_time) {
+std::optional<LeaderWitness::Outage> LeaderWitness::FindOutage(TimePoint reply_time,
+                                                               uint64_t loss_map_version) {
   const TimePoint now = executor_.GetTime();
-  if (now >= answer_time_ + kHeartbeatInterval) AskWitnesses();
-  if (now >= answer_time_ + kAnswerLifetime) return std::nullopt;
+  if (now >= answer_time_ + kHeartbeatInterval) AskWitnesses(loss_map_version);
+  if (now >= answer_time_ + kSilenceAnswerLifetime) return std::nullopt;
   const TimePoint start_time = std::max(answer_time_ - silence_, reply_time);
   if (answer_time_ - start_time < kMinSilence) return std::nullopt;
   return Outage{start_time, answer_time_ - start_time};
 }
 
-void LeaderWitness::AskWitnesses() {
+void LeaderWitness::AskWitnesses(uint64_t loss_map_version) {
   const std::vector<DiskInfo>& disks = map_cache_.map().disks;
   if (disks.empty() || std::exchange(is_asking_, true)) return;
   std::map<ServerId, DiskInfo> witnesses;
@@ -81,7 +82,7 @@ void LeaderWitness::AskWitnesses() {
   const size_t min_domain_count = domains.size() > 1 ? 2 : 1;
   const auto round = std::make_shared<Round>();
   round->map_version = map_cache_.map().version;
-  round->min_map_version = map_cache_.map().GetIdentity().restore_stamp;
+  round->min_map_version = std::max(map_cache_.map().GetIdentity().restore_stamp, loss_map_version);
   for (auto& [server, disk] : witnesses) round->disks.push_back(std::move(disk));
   round->relays.assign(relays_.begin(), relays_.end());
   const size_t question_count = round->disks.size() + round->relays.size();
@@ -106,7 +107,7 @@ void LeaderWitness::AskWitnesses() {
           return;
         ChooseRelays(*round);
         round->answering_servers.merge(round->relayed_servers);
-        if (silence_ + kAnswerLifetime > kMaxDrainableSilence &&
+        if (silence_ + kSilenceAnswerLifetime > kMaxDrainableSilence &&
             !HoldWholeGroup(map_cache_.map(), round->answering_servers))
           silence_ = 0s;
       });

@@ -21,8 +21,8 @@ class LeaderWitness {
       : executor_(executor), transport_(transport), map_cache_(map_cache) {}
 
   // Returns the outage that recent answers show, if any. Asks again in the background. `reply_time` is when a
-  // leader last answered this client.
-  std::optional<Outage> FindOutage(TimePoint reply_time);
+  // leader last answered this client. See RequestContext for `loss_map_version`.
+  std::optional<Outage> FindOutage(TimePoint reply_time, uint64_t loss_map_version);
 
  private:
   struct Relay {
@@ -31,7 +31,7 @@ class LeaderWitness {
   };
   struct Round;
 
-  void AskWitnesses();
+  void AskWitnesses(uint64_t loss_map_version);
   void AskDirectly(const std::shared_ptr<Round>& round, const DiskInfo& disk, Callback<void> done);
   void AskThroughRelay(const std::shared_ptr<Round>& round, ServerId server, const Relay& relay,
                        Callback<void> done);

@@ -1,7 +1,6 @@
-#include <gtest/gtest-spi.h>
-
 #include "client/test_fixture.h"
 #include "metadata/issued_numbers.h"
+#include "protocol/client_messages.h"
 
 namespace fairfs {
 namespace {
@@ -46,6 +45,33 @@ class LeaderWitnessTest : public ClientTest {
     return Wait<void>([&](auto done) { handle.VerifyLocks({.timeout = 10s}, std::move(done)); });
   }
 
+  // Gives up the servers 0 to 2, which keep running, and begins a new term.
+  void ReplaceOldServers() {
+    AddServers(/*server_count=*/6);
+    const std::vector lost_disks = {DiskId{0}, DiskId{1}, DiskId{2}};
+    const ClusterMap map = servers.back().shard.map();
+    for (const GroupInfo& group : map.groups)
+      ASSERT_OK(Call(second,
+                     ChangeGroupRequest{.group = group.id, .epoch = group.epoch, .lost_disks = lost_disks}));
+    executor.RunFor(30s);
+    for (const DiskId disk : lost_disks)
+      ASSERT_OK(Call(second, SetDiskModeRequest{.disk = disk, .mode = DiskMode::kRemoved}));
+    EndTerm();
+  }
+
+  void EndTerm() {
+    log.options().loss_probability = 1;
+    executor.RunFor(3s);
+    log.options().loss_probability = 0;
+  }
+
+  ClientStatus FindLockHolder() {
+    const std::vector<ClientStatus> clients = Call(second, ListClientsRequest()).value().clients;
+    const auto holder = std::ranges::find(clients, 1U, &ClientStatus::locked_file_count);
+    EXPECT_NE(holder, clients.end());
+    return holder == clients.end() ? ClientStatus() : *holder;
+  }
+
   std::shared_ptr<FileHandle> file;
 };
 
@@ -61,26 +87,72 @@ TEST_F(LeaderWitnessTest, RelayedOverwriteContinuesInALongOutage) {
   }
 }
 
-// LOSS37. The client sees an outage of the metadata servers, and the leader the loss of three servers.
-TEST_F(LeaderWitnessTest, KnownIssueClientReliesOnRunningServersWhoseLossWasAccepted) {
+// The client sees an outage of the metadata servers, and the leader the loss of three servers.
+TEST_F(LeaderWitnessTest, LockOfAClientThatHasMissedAnAcceptedLossLastsUntilItsEviction) {
   ASSERT_OK(LockFile(*file));
   PartitionHosts({"first", "storage0", "storage1", "storage2"});
-  AddServers(/*server_count=*/6);
-  const std::vector lost_disks = {DiskId{0}, DiskId{1}, DiskId{2}};
-  const ClusterMap map = servers.back().shard.map();
-  for (const GroupInfo& group : map.groups)
-    ASSERT_OK(
-        Call(second, ChangeGroupRequest{.group = group.id, .epoch = group.epoch, .lost_disks = lost_disks}));
-  executor.RunFor(30s);
-  for (const DiskId disk : lost_disks)
-    ASSERT_OK(Call(second, SetDiskModeRequest{.disk = disk, .mode = DiskMode::kRemoved}));
-  log.options().loss_probability = 1;  // Ends the term.
-  executor.RunFor(3s);
-  log.options().loss_probability = 0;
+  ASSERT_NO_FATAL_FAILURE(ReplaceOldServers());
   const auto other = Open(second);
+  executor.RunFor(3min);
+  EXPECT_OK(VerifyLocks(*file));
+  EXPECT_ERROR(LockFile(*other), ErrorCode::kWouldBlock);
+
+  const ClientStatus holder = FindLockHolder();
+  EXPECT_EQ(holder.state, ClientState::kRetained);
+  EXPECT_ERROR(Call(second, EvictClientRequest{.client = holder.id}), ErrorCode::kInvalidArgument);
+  isolated_hosts = {"first"};
+  ASSERT_OK(Call(second, EvictClientRequest{.client = holder.id, .is_powered_off = true}));
   WaitForLock(*other);
-  const bool relies_on_lock = VerifyLocks(*file).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(relies_on_lock), "relies_on_lock");
+}
+
+TEST_F(LeaderWitnessTest, ClientThatKnowsOfAnAcceptedLossDoesNotRelyOnThoseServers) {
+  ASSERT_OK(LockFile(*file));
+  // The client hears both sides, but gets no later map.
+  RefuseCalls(first, GetClusterMapRequest::kType, ErrorCode::kUnavailable);
+  PartitionHosts({"storage0", "storage1", "storage2"});
+  drop_message = [is_across = drop_message](const Envelope& envelope) {
+    return envelope.source != "first" && envelope.destination != "first" && is_across(envelope);
+  };
+  ASSERT_NO_FATAL_FAILURE(ReplaceOldServers());
+  const auto other = Open(second);
+  PartitionHosts({"first", "storage0", "storage1", "storage2"});
+  WaitForLock(*other);
+  EXPECT_FALSE(VerifyLocks(*file));
+}
+
+TEST_F(LeaderWitnessTest, EvictedClientStopsRelyingOnItsLockBeforeAnotherGetsIt) {
+  ASSERT_OK(LockFile(*file));
+  const auto other = Open(second);
+  const ClientStatus holder = FindLockHolder();
+  EXPECT_EQ(holder.state, ClientState::kActive);
+  EXPECT_EQ(holder.handle_count, 1);
+  ASSERT_OK(Call(second, EvictClientRequest{.client = holder.id}));
+  EndTerm();
+  EXPECT_EQ(FindLockHolder().state, ClientState::kEvicting);
+  isolated_hosts = {"first"};  // It learns nothing of the end of its session.
+  WaitForLock(*other);
+  isolated_hosts = {};
+  drop_message = [](const Envelope& envelope) {
+    return envelope.source == "first" && envelope.destination == "metadata";
+  };
+  EXPECT_FALSE(VerifyLocks(*file));
+}
+
+TEST_F(LeaderWitnessTest, EvictedClientLosesItsLockAndContinuesWithoutIt) {
+  ASSERT_OK(LockFile(*file));
+  ASSERT_OK(Call(second, EvictClientRequest{.client = FindLockHolder().id}));
+  executor.RunFor(2 * kSessionTimeout);
+  EXPECT_ERROR(VerifyLocks(*file), ErrorCode::kIoError);
+  ASSERT_OK(Wait<void>(
+      [&](auto done) { file->SetLock({.mode = LockMode::kUnlocked}, /*wait=*/false, {}, std::move(done)); }));
+  EXPECT_OK(Write(*file, 0, "new"));
+}
+
+TEST_F(LeaderWitnessTest, OnlyAnAdministratorListsAndEvictsClients) {
+  TestClient user(*this, "user", Peer());
+  EXPECT_ERROR(Call(user, ListClientsRequest()), ErrorCode::kNotPermitted);
+  EXPECT_ERROR(Call(user, EvictClientRequest{.client = ClientId{1}}), ErrorCode::kNotPermitted);
+  EXPECT_ERROR(Call(second, EvictClientRequest{.client = ClientId{1}}), ErrorCode::kNotFound);
 }
 
 // The servers 3 to 6 hold no data, and keep running without contact to the restored leader.

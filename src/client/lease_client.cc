@@ -57,7 +57,7 @@ bool LeaseClient::IsLeaderUnreachable() const {
 }
 
 std::optional<LeaderWitness::Outage> LeaseClient::FindOutage() {
-  return witness_.FindOutage(metadata_.reply_time());
+  return witness_.FindOutage(metadata_.reply_time(), metadata_.loss_map_version());
 }
 
 bool LeaseClient::HaveAllLeasesExpired() {
@@ -75,7 +75,7 @@ bool LeaseClient::MayWriteWithoutLeader(uint64_t generation) {
   // A leader that stopped, or noticed its isolation, before it could give up on this writer has granted no
   // conflicting lease.
   return is_stopped_ || HaveAllLeasesExpired() ||
-         (outage && generation == write_generation_ &&
+         (outage && outage->length >= kMaxIsolationDelay && generation == write_generation_ &&
           outage->start_time + kMaxIsolationDelay < confirmed_until_);
 }
 

@@ -421,7 +421,8 @@ TEST_F(LeaseTest, AppendThatOutlastsItsTimeoutIsAnnounced) {
       ErrorCode::kOutcomeUnknown);
   executor.RunFor(2s);
   first.transport.interceptor = nullptr;
-  while (GetSize(second) == 0) executor.RunFor(1ms);
+  for (const TimePoint deadline = executor.GetTime() + 5s; GetSize(second) == 0; executor.RunFor(1ms))
+    ASSERT_LT(executor.GetTime(), deadline);
   cache.notices.clear();
   executor.RunFor(1s);
   EXPECT_FALSE(cache.notices.empty());
@@ -607,6 +608,45 @@ TEST_P(EarlierWriterPartitionTest, WriteSkipsNoNoticeOfANewReader) {
 }
 
 INSTANTIATE_TEST_SUITE_P(OutageDelay, EarlierWriterPartitionTest, testing::Range(1000, 2800, 100));
+
+// The writer still has the storage servers' answers from before their partition ended.
+TEST_F(LeaseTest, WriteSkipsNoNoticeJustAfterTheLeadersIsolation) {
+  const auto writer = Open(first);
+  ASSERT_OK(Write(*writer, 0, "old"));
+  const auto reader = OpenForReading(second);
+  cache.is_retaining = true;
+  drop_message = [](const Envelope& envelope) {
+    const std::set hosts{envelope.source, envelope.destination};
+    return hosts.contains("metadata") && !hosts.contains("second");
+  };
+  for (int count = 0; count < 20; ++count) {
+    executor.RunFor(250ms);
+    ASSERT_OK(Write(*writer, 0, "old", {.timeout = 10s}));
+  }
+  drop_message = [](const Envelope& envelope) {
+    return envelope.source == "first" && envelope.destination == "metadata";
+  };
+  while (!AcquireContentsLease(*reader)) executor.RunFor(20ms);
+  EXPECT_FALSE(Write(*writer, 0, "new", {.timeout = 100ms}));
+}
+
+// The leader gets the last heartbeats long after the storage servers have last heard it.
+TEST_F(LeaseTest, DelayedHeartbeatsDoNotExtendTheLeaseOfAReader) {
+  const auto writer = Open(first);
+  const auto reader = OpenForReading(second);
+  cache.is_retaining = true;
+  ASSERT_TRUE(AcquireContentsLease(*reader));
+  ASSERT_OK(Write(*writer, 0, "old"));
+  const LeaseEpoch epoch = leases.CreateTicket().epoch;
+  network.SetDeliveryPolicy([](const Envelope& envelope) {
+    const std::set hosts{envelope.source, envelope.destination};
+    if (!hosts.contains("metadata") || hosts.contains("second")) return Delivery{};
+    return envelope.type == HeartbeatRequest::kType && !envelope.is_reply ? Delivery{.delay = 2s}
+                                                                          : Delivery{.is_dropped = true};
+  });
+  ASSERT_OK(Write(*writer, 0, "new", {.timeout = 10s}));
+  EXPECT_NE(leases.CreateTicket().epoch, epoch);
+}
 
 TEST_F(LeaseTest, OutageAfterAnExpiryDoesNotExtendTheLeases) {
   const auto writer = Open(second);

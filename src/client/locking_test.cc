@@ -356,7 +356,8 @@ class ContestedAppendTest : public LockingTest {
     last = Open(third);
     ASSERT_OK(Write(*last, kInitialSize - 1, "x"));
     drop_message = [this](const Envelope& envelope) {
-      return envelope.type == WriteRequest::kType && stalled_hosts.contains(envelope.source);
+      return (envelope.type == WriteRequest::kType && stalled_hosts.contains(envelope.source)) ||
+             (envelope.type == ReplicateRequest::kType && is_replication_stalled);
     };
     StartAppend(*small, "small");
     executor.RunFor(1s);
@@ -381,6 +382,7 @@ class ContestedAppendTest : public LockingTest {
   TestClient third{*this, "third"};
   const std::string record = GenerateBytes(100);
   std::set<std::string_view> stalled_hosts = {"first", "second"};
+  bool is_replication_stalled = false;
   std::shared_ptr<FileHandle> small;
   std::shared_ptr<FileHandle> large;
   std::shared_ptr<FileHandle> last;
@@ -401,15 +403,30 @@ TEST_F(ContestedAppendTest, TwoStalledAppendsDelayOthersByAtMost25Seconds) {
     EXPECT_NE(contents.find(data), std::string::npos);
 }
 
-// Expected to fail; see journal/bugs/wrong171-contested-reservation-leaves-zeros.md.
-TEST_F(ContestedAppendTest, KnownIssueReservationThatOutlastsASessionLeavesAGap) {
+TEST_F(ContestedAppendTest, ReservationThatOutlastsASessionLeavesNoGap) {
   isolated_hosts.insert("second");
   executor.RunFor(2 * kSessionTimeout);
   stalled_hosts.erase("first");
   ASSERT_OK(Sync(*small));
   isolated_hosts.clear();
-  const bool has_gap = FinishAppends() != record.size() + std::string_view("small").size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_gap), "has_gap");
+  EXPECT_EQ(FinishAppends(), record.size() + std::string_view("small").size());
+}
+
+// The primary has the append of `first`, but cannot commit it.
+class AcceptedAppendTest : public ContestedAppendTest {
+ protected:
+  AcceptedAppendTest() {
+    stalled_hosts = {"second"};
+    is_replication_stalled = true;
+  }
+};
+
+TEST_F(AcceptedAppendTest, ReservationWaitsForAnAcceptedAppend) {
+  isolated_hosts.insert("second");
+  is_replication_stalled = false;
+  executor.RunFor(2 * kSessionTimeout);
+  isolated_hosts.clear();
+  EXPECT_EQ(FinishAppends(), record.size() + std::string_view("small").size());
 }
 
 TEST_F(LockingTest, ProbableAppendWritesNothingAfterATruncation) {
@@ -427,6 +444,7 @@ TEST_F(LockingTest, PossibleAppendDoesNotWaitForALeader) {
   const auto writer = Open(first);
   ASSERT_OK(Write(*writer, 5 * kMiB - 11, "x"));
   const std::string record = GenerateBytes(100);
+  executor.RunFor(2 * kHeartbeatInterval);  // Until all shards know the segment's groups.
   isolated_hosts = {"metadata"};
   ASSERT_OK(Wait<void>([&](auto done) {
     writer->WritePossibleAppend({.extent = {5 * kMiB - 10, record}}, {.timeout = 10s}, std::move(done));

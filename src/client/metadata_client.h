@@ -43,6 +43,9 @@ class MetadataClient {
   const Credentials& last_credentials() const { return last_credentials_; }
   // When a leader last answered a request.
   TimePoint reply_time() const { return reply_time_; }
+  // See RequestContext::loss_map_version.
+  uint64_t loss_map_version() const { return loss_map_version_; }
+  void RecordLossMapVersion(uint64_t version) { loss_map_version_ = std::max(loss_map_version_, version); }
   Deadline MakeDeadline(const CallOptions& options) const;
   // The result lasts as long as this object.
   UserLocks& GetUserLocks(uint32_t uid) { return user_locks_[uid]; }
@@ -98,6 +101,7 @@ class MetadataClient {
       // Current in each attempt, or a request outside kMaxMetadataRequestWindow might never be admitted.
       request.context.id.completed_below = client.sequences_.completed_below();
       request.context.lock_handle = lock_handle;
+      request.context.loss_map_version = client.loss_map_version_;
       client.leader_.Send(request, timeout, [&client, call_id](Result<typename Request::Reply> reply) {
         if (!reply) return client.HandleFailure(call_id, std::move(reply.error()));
         client.reply_time_ = client.executor_.GetTime();
@@ -135,6 +139,7 @@ class MetadataClient {
   const ClientId client_id_;
   Credentials last_credentials_;
   TimePoint reply_time_ = TimePoint::min();
+  uint64_t loss_map_version_ = 0;
   std::map<uint32_t, UserLocks> user_locks_;  // By uid.
   SequenceWindow sequences_;
   uint64_t last_call_id_ = 0;

@@ -4,12 +4,14 @@
 #include <map>
 #include <memory>
 
+#include "client/leader_clock.h"
 #include "client/metadata_client.h"
 #include "protocol/file_messages.h"
 
 namespace fairfs {
 
 class HandleState;
+struct ClientContext;
 
 // How long after sending a request that is answered a client may rely on its session.
 constexpr Duration ComputeSessionLease(Duration interval) {
@@ -18,7 +20,7 @@ constexpr Duration ComputeSessionLease(Duration interval) {
 
 class Session {
  public:
-  Session(Executor& executor, MetadataClient& metadata) : executor_(executor), metadata_(metadata) {}
+  explicit Session(ClientContext& context);
 
   // Until it is removed, `handle` is reopened if the session expires, and its capability is renewed.
   // Returns the key for RemoveHandle.
@@ -34,7 +36,10 @@ class Session {
  private:
   void ScheduleKeepAlive();
   void SendKeepAlive();
+  void CorrectClock(HandleState& handle);
+  void RecordLeaderState(TimePoint send_time, const KeepAliveReply& reply);
 
+  ClientContext& context_;
   Executor& executor_;
   MetadataClient& metadata_;
   uint64_t last_key_ = 0;
@@ -45,6 +50,8 @@ class Session {
   TimePoint contact_time_;  // When the last answered keep-alive was sent, or the first handle was added.
   Duration interval_ = kKeepAliveInterval;
   bool is_keep_alive_pending_ = false;
+  ReportClockSample clock_sample_;
+  bool is_sampling_clock_ = false;
 };
 
 }  // namespace fairfs

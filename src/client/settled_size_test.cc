@@ -72,6 +72,14 @@ class DelayedAppendTest : public SettledSizeTest {
     executor.RunFor(100ms);
   }
 
+  // Unlike an append, this keeps its offset after it has lost the lock.
+  void StartDelayedPossibleAppend() {
+    DelayWrites([](uint64_t) { return true; });
+    writer->WritePossibleAppend({.extent = {GetSize(first), record}, .is_probable = true}, {kNoTimeout},
+                                [](const Result<void>&) {});
+    executor.RunFor(100ms);
+  }
+
   void CompleteAppend(FileHandle& file) {
     ASSERT_OK(Wait<uint64_t>([&](auto done) { file.Append(record, {kNoTimeout}, std::move(done)); }));
     executor.RunFor(100ms);  // The lock is released in the background.
@@ -86,14 +94,23 @@ class DelayedAppendTest : public SettledSizeTest {
 };
 
 TEST_F(DelayedAppendTest, ReaderWaitsForAppendBelowAnAllocatedSize) {
-  StartDelayedAppend();
+  StartDelayedPossibleAppend();
   ExtendFile();
   FillGapAfter(2s);
   EXPECT_EQ(Read(*reader, 0, record.size()), record);
 }
 
-TEST_F(DelayedAppendTest, NewReaderWaitsForAppendBelowAnAllocatedSize) {
+TEST_F(DelayedAppendTest, AppendThatOutlastsItsLeaseFillsNoHoleThatWasRead) {
   StartDelayedAppend();
+  ExtendFile();
+  FillGapAfter(2s);
+  const std::string contents = Read(*reader, 0, kRecordSize);
+  ASSERT_OK(Close(*writer));
+  EXPECT_TRUE(Read(*reader, 0, 2 * kRecordSize) == contents + record);
+}
+
+TEST_F(DelayedAppendTest, NewReaderWaitsForAppendBelowAnAllocatedSize) {
+  StartDelayedPossibleAppend();
   ExtendFile();
   TestClient third(*this, "third");
   FillGapAfter(2s);
@@ -153,14 +170,14 @@ TEST_F(DelayedAppendTest, HoleIsReadWithoutWaitingOnceTheAppendsHaveEnded) {
 
 TEST_F(DelayedAppendTest, ReaderWaitsForAppendThatFollowsAnEndedOne) {
   CompleteAppend(*writer);
-  StartDelayedAppend();
+  StartDelayedPossibleAppend();
   ExtendFile();
   FillGapAfter(2s);
   EXPECT_EQ(Read(*reader, record.size(), record.size()), record);
 }
 
 TEST_F(DelayedAppendTest, ReaderWaitsForAppendThatHasYieldedItsLockToAnEndedOne) {
-  StartDelayedAppend();
+  StartDelayedPossibleAppend();
   ExtendFile();
   CompleteAppend(*reader);
   FillGapAfter(2s);

@@ -59,6 +59,7 @@ class SizeQuery : public std::enable_shared_from_this<SizeQuery> {
   void HandleDataEnd(Result<StorageReply> reply) {
     if (reply) {
       data_end_ = std::max(data_end_, reply->data_end);
+      pending_append_end_ = std::max(pending_append_end_, reply->pending_append_end);
       prefix_ = std::max(prefix_, reply->settled_prefix);
     }
     // The inode has outlived its objects: a restore has brought back the name of a deleted file.
@@ -89,7 +90,8 @@ class SizeQuery : public std::enable_shared_from_this<SizeQuery> {
         prefix_.generation == view_.generation ? std::min({prefix_.size, data_end_, append_floor}) : 0;
     view_.attributes.size = std::max(view_.attributes.size, data_end_);
     view_.attributes.is_size_exact = true;
-    done_(SizeSnapshot{view_.attributes, view_.generation, settled_size, prefix_size});
+    done_(SizeSnapshot{view_.attributes, view_.generation, settled_size, prefix_size,
+                       pending_append_end_ > view_.attributes.size});
   }
 
   ClientContext& context_;
@@ -101,6 +103,7 @@ class SizeQuery : public std::enable_shared_from_this<SizeQuery> {
   size_t position_ = 0;  // The next entry of `view_.segments`.
   size_t pending_count_ = 0;
   uint64_t data_end_ = 0;
+  uint64_t pending_append_end_ = 0;
   SettledPrefix prefix_;
   std::optional<Error> error_;
   uint32_t restart_count_ = 0;

@@ -24,9 +24,6 @@ constexpr Duration kBottleneckLifetime = 2s;
 constexpr uint64_t kInitialWindowBytes = 16 * kMiB;
 constexpr uint32_t kMaxCorruptionCount = 4;
 constexpr Duration kLayoutCheckInterval = 1s;  // For a read of a group that is down.
-// The servers of a first map that follows the leader's time this soon have had heartbeat replies from that
-// leader.
-constexpr Duration kMaxFirstMapDelay = 2s;
 
 // Returns true if the identical request may succeed later. After kIoError the disk goes offline, and the
 // group continues without it.
@@ -237,9 +234,11 @@ void StorageClient::SendAttempt(PendingRequest& pending, Channel* channel) {
                        [this, attempt](Result<DataEndReply> reply) {
                          if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
                          HandleAttemptResult(
-                             attempt, AttemptReply{.reply = {.data_end = reply->data_end,
-                                                             .next_version = reply->next_version,
-                                                             .settled_prefix = reply->settled_prefix}});
+                             attempt,
+                             AttemptReply{.reply = {.data_end = reply->data_end,
+                                                    .next_version = reply->next_version,
+                                                    .settled_prefix = reply->settled_prefix,
+                                                    .pending_append_end = reply->pending_append_end}});
                        });
   }
   request.tag.client_wait = pending.send_time - request.operation_start_time;
@@ -310,21 +309,10 @@ void StorageClient::SendChunkRead(const Address& address, const PendingRequest& 
       }));
 }
 
-// With a clock that is ahead, a late write would look recent. One that is behind only costs a retry.
-void StorageClient::RecordLeaderTime(WallTime leader_time) {
-  const WallTime local_origin = ReadClockOrigin(executor_);
-  const WallTime leader_origin = leader_time - executor_.GetTime().time_since_epoch();
-  default_clock_origin_ = local_origin > leader_origin + kMaxWriteClockLead ? leader_origin : local_origin;
-  leader_time_receive_time_ = executor_.GetTime();
-}
-
 void StorageClient::SendWrite(const Address& address, const PendingRequest& pending, Attempt attempt,
                               TimePoint send_time) {
   const StorageRequest& request = pending.request;
   const RequestId id{client_id_, request.write.sequence, write_sequences_.completed_below()};
-  const auto known_origin = clock_origins_.find(attempt.disk);
-  const WallTime clock_origin =
-      known_origin == clock_origins_.end() ? default_clock_origin_ : known_origin->second;
   WriteRequest message{request.target,
                        request.tag,
                        id,
@@ -332,7 +320,8 @@ void StorageClient::SendWrite(const Address& address, const PendingRequest& pend
                        /*checksums=*/{},
                        request.version_limit,
                        request.settled_prefix,
-                       clock_origin + send_time.time_since_epoch()};
+                       shard_clocks_[attempt.disk].GetLowerBound(send_time),
+                       leader_clock_.GetLowerBound(send_time)};
   if (request.get_max_age) {
     message.max_age = request.get_max_age();
     message.is_withdrawn = !message.max_age;
@@ -344,20 +333,19 @@ void StorageClient::SendWrite(const Address& address, const PendingRequest& pend
   transport_.CallWithHooks(
       address, Lane::kData, {.type = WriteRequest::kType, .payload = request.payload}, timeout,
       CreateWriteHooks(std::move(message), pending.checksums),
-      DecodeReplyFor<WriteRequest>([this, attempt, next_hop = pending.next_hop,
-                                    incarnation = incarnations_[attempt.disk.value]](
-                                       Result<WithPayload<WriteReply>> reply) {
-        write_bytes_in_flight_ -= attempt.length;
-        if (reply || !prober_.HasFailedProbe(GetAddress(next_hop)))
-          AdaptWriteTimeout(executor_.GetTime() - attempt.send_time);
-        if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
-        if (reply->body.server_time && incarnation == incarnations_[attempt.disk.value])
-          clock_origins_[attempt.disk] = *reply->body.server_time - executor_.GetTime().time_since_epoch();
-        if (reply->body.receipt.is_admitted) leases_.RecordWriterStamp(attempt.send_time, reply->body.stamp);
-        HandleAttemptResult(attempt, AttemptReply{reply->body.receipt,
-                                                  {.data_end = reply->body.data_end,
-                                                   .may_have_moved = reply->body.may_have_moved}});
-      }));
+      DecodeReplyFor<WriteRequest>(
+          [this, attempt, next_hop = pending.next_hop](Result<WithPayload<WriteReply>> reply) {
+            write_bytes_in_flight_ -= attempt.length;
+            if (reply || !prober_.HasFailedProbe(GetAddress(next_hop)))
+              AdaptWriteTimeout(executor_.GetTime() - attempt.send_time);
+            if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
+            shard_clocks_[attempt.disk] = {reply->body.server_time, executor_.GetTime()};
+            if (reply->body.receipt.is_admitted)
+              leases_.RecordWriterStamp(attempt.send_time, reply->body.stamp);
+            HandleAttemptResult(attempt, AttemptReply{reply->body.receipt,
+                                                      {.data_end = reply->body.data_end,
+                                                       .may_have_moved = reply->body.may_have_moved}});
+          }));
 }
 
 // An attempt's time includes its wait for the link. If that is too short, each request is sent just before
@@ -495,6 +483,11 @@ void StorageClient::HandleFailure(PendingRequest& pending, Error error) {
       code == ErrorCode::kCorrupt ? ++pending.corruption_count < kMaxCorruptionCount : IsTransient(code);
   if (!is_retried) return CompleteRequest(pending, tl::unexpected(std::move(error)));
 
+  if (const RequestSource* source = pending.request.source; code == ErrorCode::kUnavailable &&
+                                                            pending.request.kind == RequestKind::kWrite &&
+                                                            source->request_write_access) {
+    source->request_write_access();
+  }
   if (code == ErrorCode::kOutcomeUnknown) {
     selector_.RecordFailure(pending.request.target.disk, executor_.GetTime());
     if (executor_.GetTime() - pending.send_time >= kAttemptTimeout &&
@@ -551,22 +544,7 @@ void StorageClient::DeliverResult(std::unique_ptr<PendingRequest> pending, Resul
                        });
 }
 
-// A server that has started since an estimate was made may have an earlier clock. It refuses a write whose
-// send time is in 1970, and its reply gives the clock.
-void StorageClient::InvalidateClockOrigins() {
-  const TimePoint now = executor_.GetTime();
-  const bool is_default_valid =
-      incarnations_.empty() && now - leader_time_receive_time_.value_or(now) <= kMaxFirstMapDelay;
-  incarnations_.resize(map_cache_.map().disks.size());
-  for (const DiskInfo& disk : map_cache_.map().disks) {
-    if (std::exchange(incarnations_[disk.id.value], disk.incarnation) != disk.incarnation &&
-        !is_default_valid)
-      clock_origins_[disk.id] = WallTime() - now.time_since_epoch();
-  }
-}
-
 void StorageClient::HandleMapChange() {
-  InvalidateClockOrigins();
   const TimePoint now = executor_.GetTime();
   for (const auto& [id, pending] : requests_) {
     if (pending->request.kind == RequestKind::kChunkRead) continue;
@@ -636,7 +614,7 @@ void StorageClient::HedgeIfLate(PendingRequest& pending, TimePoint now) {
   // After this time, the secondary knows that the write which made it refuse the read has committed.
   constexpr Duration kCommitNoticeDelay = 500ms;
   if ((pending.needs_primary && now - pending.send_time < kCommitNoticeDelay) ||
-      pending.unanswered_count > 1 ||
+      pending.unanswered_count > (pending.needs_primary ? 2 : 1) ||  // A referral can follow a hedge.
       map_cache_.map().FindGroup(pending.request.target.object.group)->CountSyncedMembers() < 2) {
     return;
   }

@@ -13,7 +13,6 @@
 #include "client/replica_selector.h"
 #include "client/request_pacer.h"
 #include "client/shard_prober.h"
-#include "common/clock_origin.h"
 #include "scheduler/note_tracker.h"
 
 namespace fairfs {
@@ -25,6 +24,8 @@ struct RequestSource {
   FileStatistics statistics;
   // Asked before each attempt of a write, which fails with kCapabilityExpired if this returns false.
   std::function<bool(bool ignores_lost_locks)> may_write;
+  // Runs after kUnavailable for a write, because the cause may be a fence. See FencedWriter.
+  std::function<void()> request_write_access;
 
   void RecordReceipt(const ServiceReceipt& receipt, Duration client_wait) {
     notes.RecordReceipt(receipt);
@@ -80,6 +81,7 @@ struct StorageReply {
   // For kDataEnd.
   Version next_version;
   SettledPrefix settled_prefix;
+  uint64_t pending_append_end = 0;
   bool may_have_moved = false;              // See WriteReply.
   std::vector<ByteRange> unwritten_ranges;  // See ReadReply.
 };
@@ -95,8 +97,7 @@ class StorageClient {
   WriteIdentity BeginWrite() { return {write_sequences_.Allocate()}; }
   void EndWrite(const WriteIdentity& write) { write_sequences_.Complete(write.sequence); }
 
-  // For the leader's clock in a reply that has just arrived.
-  void RecordLeaderTime(WallTime leader_time);
+  void SetLeaderClock(const RemoteClock& clock) { leader_clock_ = clock; }
 
   // Retries until the deadline, except after a permanent error, kStaleGeneration or kCapabilityExpired.
   // The transport has released the payload by the time that `done` runs.
@@ -210,7 +211,6 @@ class StorageClient {
   // Invokes the callback of a completed request at `min_time`, or once its operation is cancelled.
   void DeliverResult(std::unique_ptr<PendingRequest> pending, Result<StorageReply> result,
                      TimePoint min_time);
-  void InvalidateClockOrigins();
   void HandleMapChange();
   void ScheduleCheck();
   void CheckRequests();
@@ -238,12 +238,9 @@ class StorageClient {
   HedgingPolicy small_chunk_hedging_{/*min_delay=*/100ms, /*initial_delay=*/200ms};
   HedgingPolicy bulk_chunk_hedging_{/*min_delay=*/1200ms, /*initial_delay=*/0s};
   SequenceWindow write_sequences_;
-  // The time of each disk's server at which this monotonic clock was zero, as of its last refusal of a write.
-  // So no step of this host's wall clock changes the send time of a write.
-  absl::flat_hash_map<DiskId, WallTime> clock_origins_;
-  WallTime default_clock_origin_ = ReadClockOrigin(executor_);  // For the other disks.
-  std::optional<TimePoint> leader_time_receive_time_;
-  std::vector<uint64_t> incarnations_;  // By disk id, as of the last change of the map.
+  // See WriteRequest::send_time. The leader's clock spares the first write to a disk a refusal.
+  RemoteClock leader_clock_;
+  absl::flat_hash_map<DiskId, RemoteClock> shard_clocks_;
   uint64_t write_bytes_in_flight_ = 0;
   uint32_t write_timeout_exponent_ = 0;
   TimePoint slow_write_time_;  // When an attempt last took a quarter of the timeout, or that was lowered.

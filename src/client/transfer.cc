@@ -634,9 +634,12 @@ class WriteTransfer final : public Transfer {
       });
     }
     if (append_part_ && append_part_->loss_count && !piece.is_stored) {
-      request.get_max_age = [handle = access().handle, loss_count = *append_part_->loss_count] {
-        return handle->loss_count() == loss_count ? std::optional(handle->GetRemainingSessionTime())
-                                                  : std::nullopt;
+      request.get_max_age = [&executor = context().executor, handle = access().handle,
+                             part = *append_part_]() -> std::optional<Duration> {
+        const Duration lease_time =
+            part.get_lease_end_time ? part.get_lease_end_time() - executor.GetTime() : kMaxWriteAge;
+        if (handle->loss_count() != part.loss_count || lease_time <= 0s) return std::nullopt;
+        return std::min(handle->GetRemainingSessionTime(), lease_time);
       };
     }
     piece.is_stored &= request.target.object.group == piece.written_group;

@@ -27,6 +27,9 @@ struct AppendPart {
   // HandleState::loss_count when the offset was chosen. If set, the write takes effect only in that session,
   // because readers do not wait for it any longer, and otherwise fails with kAlreadyExists.
   std::optional<uint64_t> loss_count;
+  // With `loss_count`: the same applies to a write that no server has accepted by the time that this
+  // returns. May be null.
+  std::function<TimePoint()> get_lease_end_time;
 };
 
 // Never overwrites data. Fails with kAlreadyExists if that left all of `extent` unwritten, and with

@@ -54,7 +54,8 @@ void KernelFile::AddHandle(std::shared_ptr<MountHandle> handle, uint64_t grant_n
   // The kernel ignores the size in a lookup's reply if the inode has changed since the request.
   if (std::exchange(is_size_known_, false) && grant_number != 0) size_.SetExact(size(), /*is_applied=*/!done);
   const bool is_exact = size_.state() == SizeState::kExact;
-  if (is_first && (IsUnbounded() || (!done && !is_exact && NeedsSize()))) size_.SetUnbounded();
+  // The reply to a create cannot wait for a lease, also if an appender has the file open.
+  if (IsUnbounded() ? is_first : !done && !is_exact && NeedsSize()) size_.SetUnbounded();
   if (grant_number != 0 && (HasLease() || (is_first && (is_exact || NeedsSize())))) {
     grant_number_ = std::max(grant_number_, grant_number);
     needs_refresh_ |= is_first && !is_exact;

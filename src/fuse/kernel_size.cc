@@ -30,8 +30,11 @@ void KernelSize::SetExact(uint64_t size, bool is_applied) {
   if (const SizeState old_state = std::exchange(state_, SizeState::kExact); old_state != SizeState::kExact) {
     state_change_time_ = context_.executor.GetTime();
     min_size_ = max_size_ = is_applied ? size : kUnboundedSize;
-    // An unchecked size may be too small as well as too large.
-    if (!is_applied && old_state == SizeState::kUnchecked) min_size_ = 0;
+    // An unchecked size may be too small as well as too large, and so may that of a reply on its way.
+    if (!is_applied && old_state == SizeState::kUnchecked) {
+      min_size_ = 0;
+      context_.kernel.DiscardAttributeReplies(file_);
+    }
     has_failed_ = has_truncation_reply_ = false;
     current_written_end_ = 0;
     ++version_;

@@ -220,7 +220,8 @@ Result<void> RunMount(MountOptions options, std::unique_ptr<SavedMount> saved, T
                      .max_read_ahead_bytes = *read_ahead_bytes,
                      .closes_in_background = true,
                      .saved_session = is_resumed ? std::optional(saved->session) : std::nullopt,
-                     .needs_buffer_grants = true});
+                     .needs_buffer_grants = true,
+                     .description = DescribeProcess("mount")});
   // The transport's threads outlive the client.
   const absl::Cleanup detach_payloads = [&] { transport->DetachPayloads(); };
   const RequestContext own_context{{geteuid(), getegid()}};

@@ -279,6 +279,11 @@ void OpenFileTable::HandleNotice(const LeaseNotice& notice, NoticeCallback done)
     return kernel ? kernel->HandleNotice(notice, std::move(done)) : done(false);
   }
   metadata_.Erase(notice.file);
+  if (const std::optional<FilePermissions>& changed = notice.permissions) {
+    RecordPermissions(
+        {.inode = notice.file.value, .mode = changed->mode, .uid = changed->uid, .gid = changed->gid});
+    return ApplyPermissions(notice.file, [done = std::move(done)]() mutable { done(false); });
+  }
   InvalidateAttributes(agent_.device(), notice.file.value);
   for (auto& descendants : cached_descendants_) {
     if (const auto node = descendants.extract(notice.file)) {

@@ -17,9 +17,12 @@ bool AreInConflict(AccessRights first, AccessRights second) {
 
 }  // namespace
 
-AccessLeaseTable::AccessLeaseTable(Executor& executor, LeaseHolders& holders,
+AccessLeaseTable::AccessLeaseTable(Executor& executor, LeaseHolders& holders, WriterFences& fences,
                                    std::function<bool(FileId)> has_silent_writer)
-    : executor_(executor), holders_(holders), has_silent_writer_(std::move(has_silent_writer)) {}
+    : executor_(executor),
+      holders_(holders),
+      fences_(fences),
+      has_silent_writer_(std::move(has_silent_writer)) {}
 
 void AccessLeaseTable::RequestRights(LeaseHolder& holder, FileId file, AccessRights rights,
                                      uint64_t request_number) {
@@ -89,6 +92,7 @@ AccessLeaseTable::Lease& AccessLeaseTable::AddRights(FileId id, LeaseHolder& hol
   Lease& lease = file.leases[holder.client];
   lease.holder = &holder;
   SetRights(file, lease, lease.rights | rights);
+  if (rights.may_write) fences_.Remove({holder.client, id});
   files_by_client_.emplace(holder.client, id);
   return lease;
 }

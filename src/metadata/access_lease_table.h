@@ -14,14 +14,15 @@
 #include <list>
 #include <map>
 
-#include "metadata/lease_holders.h"
+#include "metadata/writer_fences.h"
 
 namespace fairfs {
 
 class AccessLeaseTable {
  public:
-  // `has_silent_writer` returns whether a client has the file open for writing but no registration.
-  AccessLeaseTable(Executor& executor, LeaseHolders& holders, std::function<bool(FileId)> has_silent_writer);
+  // `has_silent_writer` returns whether a client without a registration may still write to the file.
+  AccessLeaseTable(Executor& executor, LeaseHolders& holders, WriterFences& fences,
+                   std::function<bool(FileId)> has_silent_writer);
 
   // The grant repeats `request_number`. A later request of the holder replaces its waiting one.
   void RequestRights(LeaseHolder& holder, FileId file, AccessRights rights, uint64_t request_number);
@@ -84,6 +85,7 @@ class AccessLeaseTable {
 
   Executor& executor_;
   LeaseHolders& holders_;
+  WriterFences& fences_;
   const std::function<bool(FileId)> has_silent_writer_;
   std::map<FileId, LeasedFile> files_;
   absl::btree_set<std::pair<ClientId, FileId>> files_by_client_;  // With a lease or a request.

@@ -7,6 +7,7 @@
 #include "erasure/set_health.h"
 #include "metadata/code_table_store.h"
 #include "metadata/deletion_witnesses.h"
+#include "metadata/inodes.h"
 #include "metadata/storage_contact.h"
 #include "replication/attachment.h"
 #include "replication/rebalancer.h"
@@ -59,6 +60,7 @@ ClusterState::ClusterState(SpeculativeState& state, bool is_placement_load_aware
   LoadEntries(transaction, Table::kPool, map_.pools, map_.version);
   const std::optional<Counters> counters = transaction.Get<Counters>(MakeKey(Table::kCounters));
   first_epoch_ = counters.value_or(Counters()).first_epoch;
+  loss_map_version_ = counters.value_or(Counters()).loss_map_version;
   uses_default_codes_ = !counters || counters->uses_default_codes;
   LoadCodeTables(transaction, map_);
   if (transaction.IsAborted()) map_ = {};
@@ -196,6 +198,11 @@ Result<void> ClusterState::ChangeGroup(const ChangeGroupRequest& request) {
     Result<GroupInfo> merging = controller_.AcceptLoss(map_, *current, request.lost_disks);
     FAIRFS_RETURN_IF_ERROR(merging);
     SubmitChanges({.groups = {std::move(*merging)}});
+    Transaction transaction(state_);
+    Counters counters = LoadCounters(transaction);
+    counters.loss_map_version = loss_map_version_ = map_.version;
+    transaction.Put(MakeKey(Table::kCounters), counters);
+    transaction.Submit();
     return {};
   }
   GroupInfo group = *current;

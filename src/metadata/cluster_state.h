@@ -36,6 +36,9 @@ class ClusterState {
   // `changes` are from replication/chunk_adoption.h.
   void AdoptChunks(ClusterMapUpdate changes) { SubmitChanges(std::move(changes)); }
   StripeHealth GetStripeHealth() const { return code_sets_.GetHealth(); }
+  // See RequestContext.
+  uint64_t loss_map_version() const { return loss_map_version_; }
+  ClockReading ReadClock() const { return {clock_id_, state_.executor().GetTime()}; }
 
   Result<void> ValidatePolicy(const LayoutPolicy& policy) const;
   uint64_t GetSegmentSize(const LayoutPolicy& policy) const;
@@ -96,6 +99,8 @@ class ClusterState {
   // the controller runs again.
   size_t recent_file_count_ = 0;
   std::map<std::pair<PoolPolicy, JobId>, StripeMap> burst_placements_;  // See GetPlacementJob.
+  uint64_t loss_map_version_ = 0;
+  const uint64_t clock_id_ = state_.executor().GenerateRandom() | 1;
   Lifetime lifetime_;
 };
 

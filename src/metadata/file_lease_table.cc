@@ -53,7 +53,8 @@ FileLeaseTable::FileLeaseTable(SpeculativeState& state, const ClusterMap& map,
       storage_contact_(storage_contact),
       writer_grace_end_time_(executor_.GetTime() + (has_previous_sessions ? kWriterGraceTime : 0s)),
       disk_return_time_(executor_.GetTime()),
-      holders_(state, *this) {
+      holders_(state, *this),
+      fences_(executor_, map, writers_) {
   state.SetMergeObserver(lifetime_.Guard([this](const WriteSet& writes) { HandleWrites(writes); }));
   state.SetReadObserver(lifetime_.Guard([this](std::string_view key) { HandleRead(key); }));
   lifetime_.SchedulePeriodically(executor_, kContentionPeriod, [this] {
@@ -132,6 +133,28 @@ Result<RemoveReply> FileLeaseTable::Execute(Operation& operation, const RemoveRe
   return reply;
 }
 
+// A kernel checks the owner for fchmod and futimens without a request. The leader does not know which clients
+// have the file open for reading, so it tells all.
+Result<FileAttributes> FileLeaseTable::Execute(Operation& operation, const SetAttributesRequest& request) {
+  Result<FileAttributes> reply = fairfs::Execute(operation, request);
+  if (!reply || !request.uid || operation.credentials().uid != 0) return reply;
+  const FileId id{reply->inode};
+  const ClientId client = operation.context.id.client;
+  const Result<Inode> inode = LoadInode(operation.transaction, id);
+  if (!inode || operation.transaction.IsAborted() || inode->handle_count <= writers_.CountHandles(id, client))
+    return reply;
+  for (LeaseHolder* holder : holders_.ListCachingHolders()) {
+    // Only a holder of the cluster key, or the new owner, may learn of this file.
+    if (holder->client == client || (!holder->has_cluster_key && holder->record.peer_uid != reply->uid))
+      continue;
+    WaitForNotice(*holder,
+                  holders_.SendNotice(*holder, {.file = id,
+                                                .kind = NoticeKind::kOwnerChanged,
+                                                .permissions = {{reply->mode, reply->uid, reply->gid}}}));
+  }
+  return reply;
+}
+
 Result<LeaseGrant> FileLeaseTable::Execute(Operation& operation, const AcquireLeaseRequest& request) {
   if (request.writable_handles.size() > kMaxAnnouncedHandleCount) {
     return MakeError(ErrorCode::kLimitExceeded, "writable handle count {} exceeds {}",
@@ -167,7 +190,7 @@ Result<LeaseGrant> FileLeaseTable::Execute(Operation& operation, const AcquireLe
   FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
   if (holder == nullptr || !holder->is_caching || MayHaveUnknownWriter(*inode)) return LeaseGrant();
   if (inode->writer_count > writers_.CountHandles(request.file, client)) {
-    if (storage_contact_.IsIsolated()) return LeaseGrant();
+    if (storage_contact_.MayClientInferOutage()) return LeaseGrant();
     holder->sharing_time = executor_.GetTime();
     if (holder->lease_end_time > storage_contact_.GetContactTime() + kUnannouncedWriteDelay)
       return LeaseGrant();
@@ -273,12 +296,18 @@ bool FileLeaseTable::MayHaveUnknownWriter(const Inode& inode) {
   return known_count < inode.writer_count;
 }
 
-bool FileLeaseTable::HasSilentWriter(FileId id) {
+bool FileLeaseTable::FenceSilentWriters(FileId id) {
   const auto file = files_.find(id);
   if (file == files_.end()) return false;
   uint64_t listed_count = 0;
   for (const auto& [holder, lease] : file->second[LeaseKind::kWrite])
     listed_count += writers_.CountHandles(id, holder->client);
+  if (listed_count >= file->second.writer_count) return false;
+  for (const ClientId client : writers_.ListClients(id)) {
+    // A holder is listed already, or is about to list itself or to expire.
+    if (!holders_.Contains(client) && fences_.Fence({client, id}))
+      listed_count += writers_.CountHandles(id, client);
+  }
   return listed_count < file->second.writer_count;
 }
 
@@ -382,7 +411,7 @@ void FileLeaseTable::HandleRelease(LeaseHolder& holder, const LeaseRelease& rele
 void FileLeaseTable::HandleRemoval(LeaseHolder& holder) {
   // A writer that infers an outage keeps using its kWrite lease, so no kContents lease may replace that.
   for (const auto& [sequence, pending] : holder.notices) {
-    if (pending.notice.kind != NoticeKind::kRevokeWrite || !storage_contact_.IsIsolated()) continue;
+    if (pending.notice.kind != NoticeKind::kRevokeWrite || !storage_contact_.MayClientInferOutage()) continue;
     for (const auto& barrier : pending.barriers)
       barrier->Fail(
           {ErrorCode::kUnavailable, "the leader reaches neither a writer nor most storage servers"});

@@ -12,7 +12,7 @@
 #include "metadata/lease_holders.h"
 #include "metadata/operation.h"
 #include "metadata/storage_contact.h"
-#include "metadata/writer_tracker.h"
+#include "metadata/writer_fences.h"
 #include "protocol/cluster_map.h"
 
 namespace fairfs {
@@ -24,6 +24,7 @@ class FileLeaseTable final : private LeaseHolders::Observer {
                  bool has_previous_sessions);
 
   LeaseHolders& holders() { return holders_; }
+  WriterFences& fences() { return fences_; }
   BufferGrantTable& buffer_grants() { return buffer_grants_; }
   // Answers every waiting request with `error`.
   void FailRequests(const Error& error);
@@ -35,6 +36,7 @@ class FileLeaseTable final : private LeaseHolders::Observer {
 
   Result<OpenReply> Execute(Operation& operation, const OpenRequest& request);
   Result<RemoveReply> Execute(Operation& operation, const RemoveRequest& request);
+  Result<FileAttributes> Execute(Operation& operation, const SetAttributesRequest& request);
   Result<LeaseGrant> Execute(Operation& operation, const AcquireLeaseRequest& request);
   Result<EmptyReply> Execute(Operation& operation, const AcquireAccessRequest& request);
   Result<DrainWritesReply> Execute(Operation& operation, const DrainWritesRequest& request);
@@ -91,8 +93,9 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   Lease* FindLease(LeaseHolder& holder, FileId id, LeaseKind kind);
   bool HasOtherHolder(FileId id, LeaseKind kind);
   bool MayHaveUnknownWriter(const Inode& inode);
-  // Whether a writable handle belongs to a client that has not listed itself in its present registration.
-  bool HasSilentWriter(FileId id);
+  // Whether a writable handle belongs to a client that has not listed itself in its present registration,
+  // and whose writes may still take effect. Starts the fences that end that.
+  bool FenceSilentWriters(FileId id);
   bool HasClockSteppedForward() const;
   // Whether pieces of a write that nobody will announce may still become durable.
   bool MayHaveAbandonedWrites(FileTime writer_loss_time) const;
@@ -127,8 +130,10 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   absl::flat_hash_map<std::pair<ClientId, uint64_t>, std::shared_ptr<NoticeBarrier>> mutation_barriers_;
   LeaseHolders holders_;
   WriterTracker writers_{executor_, holders_};
+  WriterFences fences_;
   BufferGrantTable buffer_grants_{executor_, holders_};
-  AccessLeaseTable access_leases_{executor_, holders_, [this](FileId id) { return HasSilentWriter(id); }};
+  AccessLeaseTable access_leases_{executor_, holders_, fences_,
+                                  [this](FileId id) { return FenceSilentWriters(id); }};
   Lifetime lifetime_;
 };
 

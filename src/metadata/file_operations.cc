@@ -337,7 +337,10 @@ Result<OpenReply> Execute(Operation& operation, const OpenRequest& request) {
       .write_behind_bytes = request.is_writable ? LoadWriteBehindBytes(transaction, *inode) : std::nullopt,
       .leader_time = std::max(transaction.time(), inode->report_floor - operation.clock_offset + 1ns),
       .is_over_quota = request.is_writable && !CheckQuota(transaction, *inode, 1),
-      .has_restored_locks = RestoreExpiredLocks(operation, inode->GetId(), request)};
+      .has_restored_locks = RestoreExpiredLocks(operation, inode->GetId(), request),
+      .leader_clock = operation.cluster.ReadClock(),
+      .report_time = transaction.time() + operation.clock_offset,
+      .loss_map_version = operation.cluster.loss_map_version()};
 }
 
 Result<EmptyReply> Execute(Operation& operation, const CloseRequest& request) {

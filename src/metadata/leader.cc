@@ -101,7 +101,7 @@ Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, L
              [this](const WriteSet& writes) { HandleCommit(writes); }),
       cluster_(state_, options.is_placement_load_aware, options.has_planner_thread),
       jobs_(state_),
-      sessions_(state_, storage_contact_),
+      sessions_(state_, storage_contact_, cluster_),
       reclaimer_(state_, transport, cluster_.committed_map(), ListFollowerAddresses(options),
                  [this](FileId file) { ResumeBlockedRequests(file); }),
       mover_(state_, transport, cluster_, [this](FileId file) { ResumeBlockedRequests(file); }),
@@ -121,17 +121,19 @@ Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, L
 }
 
 HeartbeatReply Leader::HandleHeartbeat(const HeartbeatRequest& request) {
-  storage_contact_.HandleHeartbeat(request);
+  storage_contact_.HandleHeartbeat(request, cluster_.ReadClock());
   cluster_.HandleHeartbeat(request);
   HeartbeatReply reply{.map_update = map_updates().GetChangesSince(request.map_version),
-                       .suspensions = leases_.holders().GetSuspensions(request.suspension_version)};
+                       .suspensions = leases_.holders().GetSuspensions(request.suspension_version),
+                       .leader_clock = cluster_.ReadClock()};
+  reply.fenced_writers = leases_.fences().HandleHeartbeat(request, reply.leader_clock);
   if (jobs_.GetVersion() > request.job_table_version) reply.job_table = jobs_.GetTable();
   return reply;
 }
 
 void Leader::PollLeases(const Peer& peer, const PollLeasesRequest& request, Callback<PollLeasesReply> done) {
   // The expiry of a session ends its write leases without a notice, so the session must outlast the holder.
-  if (const Result<void> renewed = sessions_.Renew(request.context.id.client, peer); !renewed)
+  if (const Result<void> renewed = sessions_.Renew(request.context, peer); !renewed)
     return done(ForwardError(renewed));
   leases_.holders().HandlePoll(peer, request, sessions_.renewal_interval(), std::move(done));
 }
@@ -192,7 +194,7 @@ Result<void> Leader::Admit(ClientRequest& request) {
   request.credentials = {std::move(context.credentials)};
   FAIRFS_RETURN_IF_ERROR(RestrictCredentials(request.peer, group_verifier_, request.credentials));
   context.credentials = request.credentials;
-  FAIRFS_RETURN_IF_ERROR(sessions_.Renew(context.id.client, request.peer));
+  FAIRFS_RETURN_IF_ERROR(sessions_.Renew(context, request.peer));
   if (trimmer_.IsLogFull() && FindRoute(request.message.type)->is_mutation) {
     return MakeError(ErrorCode::kUnavailable,
                      "the metadata log is full until a majority of the metadata servers has stored it");

@@ -59,6 +59,8 @@ class Leader {
   // The handlers that need more than an Operation.
   Result<KeepAliveReply> Serve(Operation& operation, const KeepAliveRequest& request);
   Result<EmptyReply> Serve(Operation& operation, const CloseSessionRequest& request);
+  Result<ListClientsReply> Serve(Operation& operation, const ListClientsRequest& request);
+  Result<EmptyReply> Serve(Operation& operation, const EvictClientRequest& request);
   Result<ListJobsReply> Serve(Operation& operation, const ListJobsRequest& request);
   Result<JobActivityReply> Serve(Operation& operation, const JobActivityRequest& request);
   Result<ClusterStatus> Serve(Operation& operation, const GetClusterStatusRequest& request);

@@ -45,23 +45,42 @@ const Leader::Route* Leader::FindRoute(MessageType type) {
       GetClusterStatusRequest, SetDiskModeRequest, ChangeGroupRequest, AttachGroupsRequest, AdoptDiskRequest,
       SetQuotaRequest, ListQuotasRequest, RemoveQuotaRequest, GetPathUsageRequest, RecordAccessRequest,
       FindDataRangesRequest, PreviewScanRequest, ApplyScanRequest, JobActivityRequest, ListLocksRequest,
-      SetPoolCodeRequest, AcceptChunkLossRequest, GetPoolPolicyRequest>();
+      SetPoolCodeRequest, AcceptChunkLossRequest, GetPoolPolicyRequest, ListClientsRequest,
+      EvictClientRequest>();
   const auto route = routes.find(type);
   return route == routes.end() ? nullptr : &route->second;
 }
 
 bool Leader::IsClientRequest(MessageType type) { return FindRoute(type) != nullptr; }
 
-Result<KeepAliveReply> Leader::Serve(Operation& operation, const KeepAliveRequest& /*request*/) {
+Result<KeepAliveReply> Leader::Serve(Operation& operation, const KeepAliveRequest& request) {
+  sessions_.SetDescription(operation.context.id.client, request.description);
   const uint32_t expiry_count = sessions_.GetExpiryCount(operation.context.id.client);
   if (expiry_count != 0) operation.transaction.DependOnOpenBatch();
-  return KeepAliveReply{expiry_count, sessions_.renewal_interval(), options_.addresses,
-                        cluster_.map().GetIdentity().restore_stamp};
+  return KeepAliveReply{expiry_count,
+                        sessions_.renewal_interval(),
+                        options_.addresses,
+                        cluster_.map().GetIdentity().restore_stamp,
+                        cluster_.ReadClock(),
+                        GetReportTime(),
+                        cluster_.loss_map_version()};
 }
 
 Result<EmptyReply> Leader::Serve(Operation& operation, const CloseSessionRequest& /*request*/) {
   leases_.holders().Close(operation.peer, operation.context.id.client);
   if (sessions_.Close(operation.context.id.client)) operation.transaction.DependOnOpenBatch();
+  return EmptyReply();
+}
+
+Result<ListClientsReply> Leader::Serve(Operation& operation, const ListClientsRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation));
+  operation.transaction.DependOnOpenBatch();
+  return sessions_.ListClients(request.first_id);
+}
+
+Result<EmptyReply> Leader::Serve(Operation& operation, const EvictClientRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation));
+  FAIRFS_RETURN_IF_ERROR(sessions_.Evict(request.client, request.is_powered_off));
   return EmptyReply();
 }
 

@@ -117,6 +117,14 @@ LeaseHolder* LeaseHolders::FindRegistered(ClientId client) {
   return entry == holders_.end() || entry->second.epoch == 0 ? nullptr : &entry->second;
 }
 
+std::vector<LeaseHolder*> LeaseHolders::ListCachingHolders() {
+  std::vector<LeaseHolder*> holders;
+  for (auto& [client, holder] : holders_) {
+    if (holder.is_caching && holder.epoch != 0) holders.push_back(&holder);
+  }
+  return holders;
+}
+
 void LeaseHolders::Close(const Peer& peer, ClientId client) {
   const auto entry = holders_.find(client);
   if (entry != holders_.end() && MayActFor(peer, entry->second)) Remove(entry->second);

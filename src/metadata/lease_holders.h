@@ -84,6 +84,9 @@ class LeaseHolders {
   LeaseHolder* Find(const Peer& peer, ClientId client, LeaseEpoch epoch);
   // Returns null unless the client has registered with this leader.
   LeaseHolder* FindRegistered(ClientId client);
+  // Also true until the leases of an ended registration have expired.
+  bool Contains(ClientId client) const { return holders_.contains(client); }
+  std::vector<LeaseHolder*> ListCachingHolders();
   // Removes the client's registration, if `peer` may act for it.
   void Close(const Peer& peer, ClientId client);
 

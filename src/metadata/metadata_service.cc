@@ -127,7 +127,6 @@ void MetadataService::RegisterHandlers() {
         // Without a lease there may be another leader, which the sender must look for.
         if (!IsLeader()) return done(MakeNotLeaderError());
         reply.metadata_addresses = options_.addresses;
-        reply.leader_time = executor_.GetWallTime();
         // While all metadata servers read the log, two witnesses remain after any one rollback.
         if (!poller_.AreAllWitnessing()) reply.log_mark = replica_.GetStatus().witnessed;
         done(std::move(reply));

@@ -229,6 +229,7 @@ struct Counters {
   uint64_t attached_restore_stamp = 0;  // Of the last restore that was attached.
   BaseId last_base_id;
   bool uses_default_codes = false;  // False if a release without erasure codes created the file system.
+  uint64_t loss_map_version = 0;    // See RequestContext.
 };
 
 struct BaseLocation {
@@ -306,6 +307,11 @@ struct SessionRecord {
   uint32_t peer_uid = 0;
   uint32_t expiry_count = 0;
   uint64_t completed_below = 0;
+  uint64_t loss_map_version = 0;  // The highest RequestContext::loss_map_version of the client.
+  std::string description;        // See KeepAliveRequest.
+  // Until the session has expired, the client's requests are refused. See EvictClientRequest.
+  bool is_evicted = false;
+  bool is_powered_off = false;
 };
 
 // A client that may serve from its caches. A new leader waits for it.

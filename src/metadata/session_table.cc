@@ -1,6 +1,7 @@
 #include "metadata/session_table.h"
 
 #include "metadata/append_state.h"
+#include "metadata/cluster_state.h"
 #include "metadata/expired_locks.h"
 #include "metadata/operations.h"
 
@@ -24,9 +25,11 @@ bool IsReleasing(SessionState state) {
 
 }  // namespace
 
-SessionTable::SessionTable(SpeculativeState& state, StorageContact& storage_contact)
+SessionTable::SessionTable(SpeculativeState& state, StorageContact& storage_contact,
+                           const ClusterState& cluster)
     : state_(state),
       storage_contact_(storage_contact),
+      cluster_(cluster),
       check_time_(state.executor().GetTime()),
       available_since_(check_time_),
       period_start_time_(check_time_) {
@@ -65,18 +68,41 @@ uint32_t SessionTable::GetExpiryCount(ClientId client) const {
   return session == sessions_.end() ? 0 : session->second.record.expiry_count;
 }
 
-Result<void> SessionTable::Renew(ClientId client, const Peer& peer) {
+Result<void> SessionTable::Renew(const RequestContext& context, const Peer& peer) {
+  const ClientId client = context.id.client;
   if (!is_loaded_) return MakeError(ErrorCode::kUnavailable, "the new leader is reading the sessions");
   const auto session = sessions_.find(client);
   if (session == sessions_.end()) return {};
-  if (!peer.is_server && peer.uid != session->second.record.peer_uid) {
+  SessionRecord& record = session->second.record;
+  if (!peer.is_server && peer.uid != record.peer_uid) {
     return MakeError(ErrorCode::kNotPermitted, "client id {} does not belong to uid {}", client, peer.uid);
   }
   // An answer would make the client rely on handles and locks that are about to be released.
-  if (session->second.record.state == SessionState::kExpiring)
-    return MakeError(ErrorCode::kUnavailable, "the session of client {} is expiring", client);
+  if (record.state == SessionState::kExpiring || record.is_evicted) {
+    return MakeError(ErrorCode::kUnavailable, "the session of client {} is {}", client,
+                     record.is_evicted ? "being evicted" : "expiring");
+  }
   session->second.request_time = state_.executor().GetTime();
+  if (const uint64_t version = std::min(context.loss_map_version, cluster_.loss_map_version());
+      version > record.loss_map_version) {
+    record.loss_map_version = version;
+    StoreRecord(client, record);
+  }
   return {};
+}
+
+void SessionTable::SetDescription(ClientId client, const std::string& description) {
+  const auto session = sessions_.find(client);
+  if (session == sessions_.end() || description.empty() || !session->second.record.description.empty())
+    return;
+  session->second.record.description = description.substr(0, kMaxClientDescriptionLength);
+  StoreRecord(client, session->second.record);
+}
+
+void SessionTable::StoreRecord(ClientId client, const SessionRecord& record) {
+  Transaction transaction(state_);
+  transaction.Put(MakeKey(Table::kSession, client), record);
+  transaction.Submit();
 }
 
 absl::btree_set<uint64_t>& SessionTable::GetReplySequences(Transaction& transaction, ClientId client,
@@ -161,6 +187,63 @@ bool SessionTable::Close(ClientId client) {
   return true;
 }
 
+uint32_t SessionTable::CountRows(Table table, ClientId client, size_t max_count) {
+  return Transaction(state_).ScanValues(MakePrefixRange(MakeKey(table, client)), max_count).size();
+}
+
+bool SessionTable::MayRelyOnLostServers(ClientId client, const Session& session) {
+  return session.record.loss_map_version < cluster_.loss_map_version() &&
+         CountRows(Table::kLockHolder, client, /*max_count=*/1) != 0;
+}
+
+ClientState SessionTable::GetClientState(ClientId client, const Session& session) {
+  const SessionRecord& record = session.record;
+  if (record.state != SessionState::kActive || record.is_powered_off) return ClientState::kEvicting;
+  if (storage_contact_.IsIsolated() || MayRelyOnLostServers(client, session)) return ClientState::kRetained;
+  return record.is_evicted ? ClientState::kEvicting : ClientState::kActive;
+}
+
+ListClientsReply SessionTable::ListClients(ClientId first_id) {
+  constexpr size_t kMaxVisitCount = 16384;
+  ListClientsReply reply;
+  size_t visit_count = 0;
+  for (auto entry = sessions_.lower_bound(first_id); entry != sessions_.end(); ++entry) {
+    const auto& [client, session] = *entry;
+    if (reply.clients.size() == kMaxListedClientCount || visit_count++ == kMaxVisitCount) {
+      reply.next_id = client;
+      break;
+    }
+    if (session.record.state != SessionState::kActive && !session.record.is_evicted) continue;
+    reply.clients.push_back({.id = client,
+                             .state = GetClientState(client, session),
+                             .uid = session.record.peer_uid,
+                             .idle_time = state_.executor().GetTime() - session.request_time,
+                             .handle_count = CountRows(Table::kHandle, client, kMaxListedFileCount),
+                             .locked_file_count = CountRows(Table::kLockHolder, client, kMaxListedFileCount),
+                             .description = session.record.description});
+  }
+  return reply;
+}
+
+Result<void> SessionTable::Evict(ClientId client, bool is_powered_off) {
+  const auto entry = sessions_.find(client);
+  if (entry == sessions_.end() ||
+      (entry->second.record.state != SessionState::kActive && !entry->second.record.is_evicted)) {
+    return MakeError(ErrorCode::kNotFound, "client {} has no session", client);
+  }
+  if (!is_powered_off && GetClientState(client, entry->second) == ClientState::kRetained) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "client {} may keep using its locks with storage servers that the leader does not hear; "
+                     "switch its node off, and add --powered-off",
+                     client);
+  }
+  SessionRecord& record = entry->second.record;
+  record.is_evicted = true;
+  record.is_powered_off |= is_powered_off;
+  StoreRecord(client, record);
+  return {};
+}
+
 void SessionTable::UpdateRenewalInterval(size_t session_count) {
   renewal_interval_ = std::clamp(kIntervalPerSession * static_cast<int64_t>(session_count),
                                  kKeepAliveInterval, kMaxKeepAliveInterval);
@@ -191,7 +274,7 @@ void SessionTable::ExpireSessions() {
       entry = sessions_.erase(entry);
       continue;
     }
-    if (IsOverdue(session)) overdue_clients_.push_back(client);
+    if (IsOverdue(client, session)) overdue_clients_.push_back(client);
     if (state == SessionState::kActive) ++active_count;
     ++entry;
   }
@@ -199,10 +282,15 @@ void SessionTable::ExpireSessions() {
   transaction.Submit();
 }
 
-bool SessionTable::IsOverdue(const Session& session) const {
-  return session.record.state == SessionState::kActive &&
-         check_time_ - std::max(session.request_time, available_since_) >
-             ComputeSessionTimeout(std::ranges::max(longest_intervals_));
+bool SessionTable::IsOverdue(ClientId client, const Session& session) {
+  const SessionRecord& record = session.record;
+  // The timeout applies even to a node that is said to be off, so a running one is safe if it hears no
+  // silent storage servers.
+  const TimePoint start_time =
+      record.is_powered_off ? session.request_time : std::max(session.request_time, available_since_);
+  return record.state == SessionState::kActive &&
+         check_time_ - start_time > ComputeSessionTimeout(std::ranges::max(longest_intervals_)) &&
+         (record.is_powered_off || !MayRelyOnLostServers(client, session));
 }
 
 void SessionTable::ContinueReleases() {
@@ -211,7 +299,7 @@ void SessionTable::ContinueReleases() {
     const ClientId client = overdue_clients_.back();
     overdue_clients_.pop_back();
     Session& session = sessions_.at(client);
-    if (!IsOverdue(session)) continue;
+    if (!IsOverdue(client, session)) continue;
     session.record.state = SessionState::kExpiring;
     releasing_clients_.push_back(client);
   }
@@ -233,7 +321,8 @@ size_t SessionTable::ReleasePage(ClientId client) {
       transaction.Scan<FileId>(MakePrefixRange(MakeKey(Table::kLockHolder, client)), kReleasePageSize);
   for (const Row<FileId>& row : locked_files) {
     if (transaction.IsLarge()) break;
-    ReleaseLocks(transaction, client, row.record, /*is_expiry=*/record.state == SessionState::kExpiring);
+    ReleaseLocks(transaction, client, row.record,
+                 /*is_expiry=*/record.state == SessionState::kExpiring && !record.is_evicted);
   }
   // The locks go first, because an AppendRecord is valid only while its file is open.
   const auto handles = locked_files.size() == kReleasePageSize
@@ -267,6 +356,7 @@ size_t SessionTable::ReleasePage(ClientId client) {
   } else {
     record.state = SessionState::kExpired;
   }
+  if (!IsReleasing(record.state)) record.is_evicted = record.is_powered_off = false;
   if (!locked_files.empty() || !handles.empty()) ++record.expiry_count;
   transaction.Put(MakeKey(Table::kSession, client), record);
   transaction.Submit();

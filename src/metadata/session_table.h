@@ -8,12 +8,15 @@
 #include "metadata/append_leases.h"
 #include "metadata/storage_contact.h"
 #include "metadata/transaction.h"
+#include "protocol/client_messages.h"
 
 namespace fairfs {
 
+class ClusterState;
+
 class SessionTable {
  public:
-  SessionTable(SpeculativeState& state, StorageContact& storage_contact);
+  SessionTable(SpeculativeState& state, StorageContact& storage_contact, const ClusterState& cluster);
 
   size_t CountActiveSessions() const;
   // Also true until all sessions have been read.
@@ -25,7 +28,8 @@ class SessionTable {
 
   // Renews the client's session, if it has one. Returns kNotPermitted if it belongs to another user, and
   // kUnavailable until all sessions have been read. No request of a client may run without its success.
-  Result<void> Renew(ClientId client, const Peer& peer);
+  Result<void> Renew(const RequestContext& context, const Peer& peer);
+  void SetDescription(ClientId client, const std::string& description);
 
   // Returns the outcome of an earlier execution of the mutation `id`, or an error if it must not run now.
   Result<std::optional<ReplyRecord>> FindReply(Transaction& transaction, const RequestId& id);
@@ -34,6 +38,9 @@ class SessionTable {
 
   // Releases the session; a large one is finished in the background. Returns false if there is none.
   bool Close(ClientId client);
+
+  ListClientsReply ListClients(ClientId first_id);
+  Result<void> Evict(ClientId client, bool is_powered_off);
 
  private:
   struct Session {
@@ -46,7 +53,13 @@ class SessionTable {
   void LoadPage(KeyRange range);
   absl::btree_set<uint64_t>& GetReplySequences(Transaction& transaction, ClientId client, Session& session);
   void EraseReplies(Transaction& transaction, ClientId client, Session& session, uint64_t end_sequence);
-  bool IsOverdue(const Session& session) const;
+  void StoreRecord(ClientId client, const SessionRecord& record);
+  uint32_t CountRows(Table table, ClientId client, size_t max_count);
+  // Whether the client has locks, and may take servers whose loss was accepted for the witnesses of an
+  // outage.
+  bool MayRelyOnLostServers(ClientId client, const Session& session);
+  ClientState GetClientState(ClientId client, const Session& session);
+  bool IsOverdue(ClientId client, const Session& session);
   void UpdateRenewalInterval(size_t session_count);
   void ExpireSessions();
   // Returns the number of bytes that it has read.
@@ -55,6 +68,7 @@ class SessionTable {
 
   SpeculativeState& state_;
   StorageContact& storage_contact_;
+  const ClusterState& cluster_;
   AppendLeases append_leases_{state_.executor()};
   std::map<ClientId, Session> sessions_;
   bool is_loaded_ = false;

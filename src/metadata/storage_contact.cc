@@ -52,10 +52,13 @@ void StorageContact::HandleCommit(const WriteSet& writes) {
     membership_ = BuildMembership(map_);
 }
 
-void StorageContact::HandleHeartbeat(const HeartbeatRequest& request) {
+void StorageContact::HandleHeartbeat(const HeartbeatRequest& request, ClockReading now) {
+  if (IsIsolated()) inference_end_time_ = now.time + AddClockDrift(kSilenceAnswerLifetime);
   reported_map_versions_[request.server] = request.map_version;
   TimePoint& time = contact_times_.try_emplace(request.server, start_time_).first->second;
-  time = std::max(time, executor_.GetTime() - std::clamp<Duration>(request.leader_silence, 0s, 1h));
+  // The heartbeat may have been delayed for any time, so its arrival proves nothing.
+  if (request.leader_clock.clock_id == now.clock_id)
+    time = std::clamp(request.leader_clock.time, time, now.time);
 }
 
 bool StorageContact::IsIsolated() {

@@ -23,11 +23,14 @@ class StorageContact {
 
   // Call after `writes` have been applied to the map.
   void HandleCommit(const WriteSet& writes);
-  void HandleHeartbeat(const HeartbeatRequest& request);
+  // `now` is from the clock that this leader sends in its replies.
+  void HandleHeartbeat(const HeartbeatRequest& request, ClockReading now);
   // Whether more than half of the servers have not heard a leader for over a second, and they are not all in
   // one of several failure domains. This applies to the current map and to each earlier one that the silent
   // servers may still have.
   bool IsIsolated();
+  // Also true after an isolation, while a client may rely on answers that it got during that.
+  bool MayClientInferOutage() { return IsIsolated() || executor_.GetTime() < inference_end_time_; }
   // No outage that a client can infer from the storage servers has begun before this time.
   TimePoint GetContactTime();
 
@@ -56,6 +59,7 @@ class StorageContact {
   std::map<uint64_t, PastMembership> past_memberships_;  // By the map version that replaced each.
   TimePoint check_time_ = start_time_;
   TimePoint contact_time_ = start_time_;  // As of `check_time_`.
+  TimePoint inference_end_time_ = start_time_;
   Lifetime lifetime_;
 };
 

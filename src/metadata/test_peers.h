@@ -74,7 +74,8 @@ class FakeStorage {
                                .failure_domain = fmt::format("rack{}", index),
                                .address = address_,
                                .map_version = map.version,
-                               .job_table_version = job_table.version};
+                               .job_table_version = job_table.version,
+                               .leader_clock = leader_clock_};
     for (uint32_t slot = 0; slot < disks_per_server_; ++slot) {
       heartbeat.disks.push_back({.uuid = 1 + index * disks_per_server_ + slot,
                                  .slot = slot,
@@ -87,6 +88,7 @@ class FakeStorage {
                  [this, &executor, send_time = executor.GetTime()](Result<HeartbeatReply> reply) {
                    max_heartbeat_time = std::max(max_heartbeat_time, executor.GetTime() - send_time);
                    if (!reply) return;
+                   leader_clock_ = reply->leader_clock;
                    map.ApplyUpdate(reply->map_update);
                    job_table = reply->job_table.value_or(job_table);
                  });
@@ -95,6 +97,7 @@ class FakeStorage {
   LeaderClient leader_;
   const uint32_t disks_per_server_;
   uint64_t report_count_ = 0;
+  ClockReading leader_clock_;
   Dispatcher dispatcher_;
   Address address_;
 };

@@ -73,6 +73,14 @@ void WriterTracker::RemoveHandle(ClientId client, HandleId handle) {
   if (--writers.handle_count == 0) writers_.erase(file);
 }
 
+std::vector<ClientId> WriterTracker::ListClients(FileId file) const {
+  std::vector<ClientId> clients;
+  if (const auto writers = writers_.find(file); writers != writers_.end()) {
+    for (const auto& [client, count] : writers->second.handle_counts) clients.push_back(client);
+  }
+  return clients;
+}
+
 uint32_t WriterTracker::CountHandles(FileId file, ClientId client) const {
   const auto writers = writers_.find(file);
   if (writers == writers_.end()) return 0;

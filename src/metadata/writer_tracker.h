@@ -24,6 +24,7 @@ class WriterTracker {
   void AddEarlierHandle(FileId file, ClientId client, HandleId handle);
   // The known writable handles of `client`, which are among those in Inode::writer_count.
   uint32_t CountHandles(FileId file, ClientId client) const;
+  std::vector<ClientId> ListClients(FileId file) const;
 
   // Returns the ticket of a round that starts now or later. `writer_count` is the inode's.
   uint64_t RequestRound(FileId file, uint32_t writer_count);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/chunk_report.h"
+#include "protocol/clock_reading.h"
 #include "protocol/cluster_map.h"
 #include "protocol/consensus_messages.h"
 #include "protocol/object.h"
@@ -80,6 +81,16 @@ struct DiskReport {
   std::vector<JobId> spilling_jobs;  // Sorted. See FlashShares.
 };
 
+// Storage shards refuse the client's writes of the file with kUnavailable. See metadata/writer_fences.h.
+struct FencedWriter {
+  static constexpr size_t kRequiredFieldCount = 2;
+
+  ClientId client;
+  FileId file;
+
+  auto operator<=>(const FencedWriter&) const = default;
+};
+
 struct HeartbeatReply {
   static constexpr size_t kRequiredFieldCount = 3;
 
@@ -87,9 +98,9 @@ struct HeartbeatReply {
   std::optional<JobTable> job_table;  // Present if newer than `job_table_version`.
   SuspensionList suspensions;
   std::vector<Address> metadata_addresses;  // See LeaderClient.
-  LogMark log_mark;  // For the disks to store. Empty while all metadata servers read the log.
-  // The lower bound of the clock by which the shard measures the age of a write.
-  std::optional<WallTime> leader_time;
+  LogMark log_mark;           // For the disks to store. Empty while all metadata servers read the log.
+  ClockReading leader_clock;  // See WriteRequest::send_time.
+  std::vector<FencedWriter> fenced_writers;  // Sorted. As of `leader_clock`.
 };
 
 // Sent by each storage shard every kHeartbeatInterval. Also registers its disks.
@@ -106,7 +117,11 @@ struct HeartbeatRequest {
   uint64_t job_table_version = 0;
   std::vector<DiskReport> disks;
   uint64_t suspension_version = 0;
-  Duration leader_silence{};  // See GetLeaderSilenceRequest.
+  // From the last reply. The silence that the shard tells clients of has not begun before this time.
+  ClockReading leader_clock;
+  // That of a reply with fenced writers. The shard has answered all writes that it accepted before that
+  // reply.
+  ClockReading fence_clock;
 };
 
 // Answered once `disk` has flushed `mark`. See metadata/disk_witness.h.

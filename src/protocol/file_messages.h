@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "protocol/capability.h"
+#include "protocol/clock_reading.h"
 #include "protocol/layout.h"
 #include "protocol/lease_messages.h"
 #include "protocol/metadata_context.h"
@@ -19,6 +20,7 @@ inline constexpr uint32_t kMaxSegmentsPerRequest = 64;
 // Long, because open files stay usable while all metadata servers are down.
 inline constexpr Duration kCapabilityLifetime = 24h;
 inline constexpr Duration kMaxKeepAliveInterval = 55s;
+inline constexpr size_t kMaxClientDescriptionLength = 256;
 
 // Exceeds the lifetime of a lease holder that has been given the renewal `interval` twice.
 constexpr Duration ComputeSessionTimeout(Duration interval) {
@@ -59,6 +61,9 @@ struct OpenReply {
   std::optional<FileTime> leader_time;
   bool is_over_quota = false;       // A write that extends the file needs a RecordAccessRequest first.
   bool has_restored_locks = false;  // See OpenRequest::expired_lock_handle.
+  ClockReading leader_clock;        // See WriteRequest::send_time.
+  WallTime report_time;             // See KeepAliveReply.
+  uint64_t loss_map_version = 0;    // See RequestContext.
 };
 
 // Opens a regular file (kIsDirectory for a directory). The handle keeps an unlinked file alive. While a
@@ -337,6 +342,9 @@ struct KeepAliveReply {
   std::vector<Address> metadata_addresses;  // See LeaderClient.
   // See FileSystemIdentity. A handle that was last confirmed in a lower generation is lost.
   uint64_t restore_stamp = 0;
+  ClockReading leader_clock;      // See WriteRequest::send_time.
+  WallTime report_time;           // On the clock that orders write reports and explicit modification times.
+  uint64_t loss_map_version = 0;  // See RequestContext.
 };
 
 // Sent periodically by a client that has handles or locks.
@@ -344,6 +352,7 @@ struct KeepAliveRequest {
   FAIRFS_METADATA_REQUEST(557, KeepAliveReply, false, kOther);
 
   RequestContext context;
+  std::string description;  // For ListClientsRequest, unless it is empty.
 };
 
 // Releases the session's handles and locks. The client id must not be used again. Idempotent.

@@ -69,6 +69,8 @@ enum class NoticeKind : uint8_t {
   kGrantAccess,  // Answers an AcquireAccessRequest.
   // Ends the AccessRights. The holder starts no further write, and acknowledges once it has no pages.
   kRecallAccess,
+  // Needs no lease. A mount that has the file open acknowledges once its kernel has the new owner.
+  kOwnerChanged,
 };
 
 // What a kDrainWrites notice waits for.
@@ -80,6 +82,14 @@ enum class DrainPurpose : uint8_t {
   kBufferedWrites,   // As kWrites, and also those in the write-behind buffer.
 };
 
+struct FilePermissions {
+  static constexpr size_t kRequiredFieldCount = 3;
+
+  uint32_t mode = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+};
+
 struct LeaseNotice {
   static constexpr size_t kRequiredFieldCount = 3;
 
@@ -88,8 +98,9 @@ struct LeaseNotice {
   NoticeKind kind = NoticeKind::kRevokeInode;
   bool is_crowded = false;  // See kMinCrowdSize.
   DrainPurpose purpose = DrainPurpose::kWrites;
-  std::optional<FileLock> lock;  // With kClosedLocks: only the unlocks of its owner count.
-  uint64_t request_number = 0;   // With kGrantAccess.
+  std::optional<FileLock> lock;                // With kClosedLocks: only the unlocks of its owner count.
+  uint64_t request_number = 0;                 // With kGrantAccess.
+  std::optional<FilePermissions> permissions;  // With kOwnerChanged.
 };
 
 struct NoticeAcknowledgement {

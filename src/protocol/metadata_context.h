@@ -49,6 +49,9 @@ struct RequestContext {
   // If it is not zero, a change of a file or a name gives kUnavailable unless the session still has this
   // handle, and so the locks that the change relies on.
   HandleId lock_handle = 0;
+  // The version of the map after the last `disk accept-loss` that the client knows of. It takes no server
+  // with an earlier map for a witness of an outage.
+  uint64_t loss_map_version = 0;
 };
 
 // A path relative to the directory `base`, as in openat. An absolute path starts at the root, and an empty

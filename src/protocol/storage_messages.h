@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/capability.h"
+#include "protocol/clock_reading.h"
 #include "protocol/cluster_map.h"
 #include "protocol/layout.h"
 #include "protocol/scheduling_messages.h"
@@ -48,8 +49,7 @@ struct WriteReply {
   ServiceReceipt receipt;
   uint64_t data_end = 0;  // The end of the object's committed data, which bounds the file size from below.
   WriterStamp stamp;
-  // The server's clock, if the write was not admitted because of its `send_time`.
-  std::optional<WallTime> server_time;
+  ClockReading server_time;  // For the `send_time` of later attempts.
   // The write is stored, but its unit may have moved without it; see GroupInfo::uncertain_epoch. The client
   // must repeat it with the current layout.
   bool may_have_moved = false;
@@ -74,9 +74,11 @@ struct WriteRequest {
   // data.
   std::optional<Version> version_limit;
   SettledPrefix settled_prefix;
-  // Of this attempt, on the client's estimate of the wall clock of the server of `target.disk`.
-  WallTime send_time;
-  std::optional<Duration> max_age;  // Lowers kMaxWriteAge for this attempt.
+  // Lower bounds for this attempt, on the clocks of the shard of `target.disk` and of the metadata leader.
+  // The shard admits it only if it knows one of them to be recent.
+  ClockReading send_time;
+  ClockReading leader_send_time;
+  std::optional<Duration> max_age;  // Only for an append. Lowers kMaxWriteAge for this attempt.
   // Unless an earlier attempt has taken effect, this one and all others fail with kAlreadyExists.
   bool is_withdrawn = false;
 };
@@ -129,6 +131,8 @@ struct DataEndReply {
   uint64_t digest = 0;  // See ObjectSummary.
   uint64_t data_bytes = 0;
   bool has_evictions = false;
+  // The highest end of the appends to the file that the shard has not answered.
+  uint64_t pending_append_end = 0;
 };
 
 // Sent to the primary.

@@ -36,6 +36,8 @@ static_assert(2 * kLeaderLeaseRenewalInterval < kLeaderLeaseDuration,
               "one lost renewal must not end the lease");
 // A leader counts as isolated at most this long after most storage servers have last heard it.
 inline constexpr Duration kMaxIsolationDelay = 1300ms;
+// A client relies on the storage servers' word that there is no leader for this long after it has asked.
+inline constexpr Duration kSilenceAnswerLifetime = 1s;
 
 // A session expires after this long without any request. Time without a leader does not count.
 inline constexpr Duration kSessionTimeout = 20s;
@@ -65,12 +67,11 @@ inline constexpr Duration kWriterStampExpiryTime = AddClockDrift(kWriterStampDur
 static_assert(kWriterStampExpiryTime < kLeaseExpiryTime,
               "a suspension must take effect before the lease expires");
 
-// A storage server admits a write only within these bounds of its `send_time`.
+// A storage server admits a write only within this time of its `send_time`.
 inline constexpr Duration kMaxWriteAge = 90s;
-inline constexpr Duration kMaxWriteClockLead = 10s;
 // For this long, the leader announces the writes that a lost writer may have had in flight.
 inline constexpr Duration kAbandonedWriteLifetime = 2min;
-static_assert(AddClockDrift(kMaxWriteAge + kMaxWriteClockLead) <= kAbandonedWriteLifetime,
+static_assert(AddClockDrift(kMaxWriteAge) <= kAbandonedWriteLifetime,
               "no write may arrive after its announcements have ended");
 
 // A client must not retry a write for longer than this. Servers remember it for twice as long.

@@ -29,17 +29,16 @@ void HeartbeatSender::SendHeartbeat() {
   request.map_version = map_.version;
   request.job_table_version = job_table_version_;
   request.disks = listener_.BuildDiskReports();
-  request.leader_silence = GetLeaderSilence().duration;
+  request.leader_clock = leader_clock_.reading();
+  request.fence_clock = write_fence_.GetDrainedClock();
   request.suspension_version = suspensions_.version;
   leader_.Send(request, kLeaderTimeout,
                [this, send_time = executor_.GetTime()](Result<HeartbeatReply> reply) {
                  if (!reply) return;
                  RecordSuspensions(send_time, std::move(reply->suspensions));
                  reply_time_ = executor_.GetTime();
-                 if (reply->leader_time) {
-                   leader_clock_origin_ =
-                       std::max(leader_clock_origin_, *reply->leader_time - reply_time_.time_since_epoch());
-                 }
+                 leader_clock_ = {reply->leader_clock, send_time};
+                 write_fence_.Update(std::move(reply->fenced_writers), reply->leader_clock);
                  ApplyUpdate(reply->map_update);
                  if (reply->log_mark.index != 0) listener_.HandleLogMark(reply->log_mark);
                  if (reply->job_table && reply->job_table->version > job_table_version_) {

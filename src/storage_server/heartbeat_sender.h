@@ -6,6 +6,7 @@
 #include "common/executor.h"
 #include "protocol/cluster_messages.h"
 #include "protocol/leader_client.h"
+#include "storage_server/write_fence.h"
 
 namespace fairfs {
 
@@ -36,11 +37,11 @@ class HeartbeatSender {
   // False until a leader has answered. An empty `map` means nothing before that.
   bool has_map() const { return has_map_; }
 
-  // The latest result of ReadClockOrigin that the wall clock of any leader has implied.
-  WallTime leader_clock_origin() const { return leader_clock_origin_; }
+  ClockReading GetLeaderClockUpperBound() const { return leader_clock_.GetUpperBound(executor_.GetTime()); }
 
   LeaderSilence GetLeaderSilence() const { return {executor_.GetTime() - reply_time_, map_.version}; }
   WriterStamp GetWriterStamp(ClientId client) const;
+  const WriteFence& write_fence() const { return write_fence_; }
 
   bool CanWaitForRefresh() const;
   // Fetches the map ahead of the next heartbeat, then runs `task`, whether or not that succeeded.
@@ -59,7 +60,8 @@ class HeartbeatSender {
   HeartbeatRequest identity_;
   ClusterMap map_;
   TimePoint reply_time_ = executor_.GetTime();
-  WallTime leader_clock_origin_ = WallTime::min();
+  RemoteClock leader_clock_;
+  WriteFence write_fence_{executor_};
   uint64_t job_table_version_ = 0;
   std::vector<Task> refresh_tasks_;
   bool is_refreshing_ = false;

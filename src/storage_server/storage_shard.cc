@@ -231,30 +231,43 @@ void StorageShard::RouteToReplica(Handler handler, bool may_refresh, Request req
   handler(**disk, **replica, std::move(request), std::move(payload), std::move(done));
 }
 
+bool StorageShard::IsRecent(const WriteRequest& request) const {
+  const Duration max_age = std::clamp<Duration>(request.max_age.value_or(kMaxWriteAge), 0s, kMaxWriteAge);
+  const auto is_recent = [max_age](ClockReading send_time, ClockReading now) {
+    return now.clock_id != 0 && send_time.clock_id == now.clock_id && send_time.time >= now.time - max_age;
+  };
+  return is_recent(request.send_time, ReadClock()) ||
+         is_recent(request.leader_send_time, heartbeats_.GetLeaderClockUpperBound());
+}
+
 void StorageShard::RegisterClientHandlers() {
-  RegisterGroupHandler<WriteRequest>(
-      [this](ServedDisk& disk, GroupReplica& replica, WriteRequest request, Buffer payload, auto done) {
-        // A client that has not learned this clock may use the leader's.
-        write_clock_origin_ =
-            std::max({write_clock_origin_, ReadClockOrigin(executor_), heartbeats_.leader_clock_origin()});
-        if (const WallTime now = write_clock_origin_ + executor_.GetTime().time_since_epoch();
-            request.send_time <
-                now - std::clamp<Duration>(request.max_age.value_or(kMaxWriteAge), 0s, kMaxWriteAge) ||
-            request.send_time > now + kMaxWriteClockLead) {
-          return done(WithPayload<WriteReply>{{.receipt = {.is_admitted = false}, .server_time = now}});
-        }
-        done = [this, client = request.id.client,
-                done = std::move(done)](Result<WithPayload<WriteReply>> reply) mutable {
-          if (reply) reply->body.stamp = heartbeats_.GetWriterStamp(client);
-          done(std::move(reply));
-        };
-        // The writer must learn of a move at once, also if this disk admits nothing.
-        if (replica.IsStale(request.target))
-          return replica.Write(std::move(request), std::move(payload), OmitPayload(std::move(done)));
-        DiskContext& context = replica.context()->disk;
-        context.growth.RecordWrite(context.GetStore(), request, payload.size(), executor_.GetTime());
-        admitter_.AdmitWrite(disk, replica, std::move(request), std::move(payload), std::move(done));
-      });
+  RegisterGroupHandler<WriteRequest>([this](ServedDisk& disk, GroupReplica& replica, WriteRequest request,
+                                            Buffer payload, auto done) {
+    if (!IsRecent(request))
+      return done(WithPayload<WriteReply>{{.receipt = {.is_admitted = false}, .server_time = ReadClock()}});
+    if (heartbeats_.write_fence().IsFenced({request.id.client, request.target.object.file})) {
+      return done(MakeError(ErrorCode::kUnavailable, "client {} has lost its right to write file {}",
+                            request.id.client, request.target.object.file));
+    }
+    std::shared_ptr<void> append;
+    if (request.max_age)
+      append = pending_appends_.Add(request.target.object.file, request.offset + payload.size());
+    done = [this, client = request.id.client, append = std::move(append),
+            write = heartbeats_.write_fence().TrackWrite(),
+            done = std::move(done)](Result<WithPayload<WriteReply>> reply) mutable {
+      if (reply) {
+        reply->body.stamp = heartbeats_.GetWriterStamp(client);
+        reply->body.server_time = ReadClock();
+      }
+      done(std::move(reply));
+    };
+    // The writer must learn of a move at once, also if this disk admits nothing.
+    if (replica.IsStale(request.target))
+      return replica.Write(std::move(request), std::move(payload), OmitPayload(std::move(done)));
+    DiskContext& context = replica.context()->disk;
+    context.growth.RecordWrite(context.GetStore(), request, payload.size(), executor_.GetTime());
+    admitter_.AdmitWrite(disk, replica, std::move(request), std::move(payload), std::move(done));
+  });
   RegisterGroupHandler<ReadRequest>(
       [this](ServedDisk& disk, GroupReplica& replica, const ReadRequest& request, const Buffer&, auto done) {
         // Otherwise the request could wait for admission at both replicas.
@@ -276,8 +289,10 @@ void StorageShard::RegisterClientHandlers() {
         replica.LocateExtents(request, OmitPayload(std::move(done)));
       });
   RegisterGroupHandler<DataEndRequest>(
-      [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
-        OmitPayload(std::move(done))(replica.GetDataEnd(request.target));
+      [this](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
+        Result<DataEndReply> reply = replica.GetDataEnd(request.target);
+        if (reply) reply->pending_append_end = pending_appends_.GetMaxEnd(request.target.object.file);
+        OmitPayload(std::move(done))(std::move(reply));
       });
   RegisterGroupHandler<TruncateObjectsRequest>(
       [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {

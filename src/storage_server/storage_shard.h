@@ -6,12 +6,12 @@
 #include <memory>
 #include <vector>
 
-#include "common/clock_origin.h"
 #include "scheduler/counter_exchange.h"
 #include "security/capability_key.h"
 #include "storage_server/chunk_read_service.h"
 #include "storage_server/heartbeat_sender.h"
 #include "storage_server/migration_service.h"
+#include "storage_server/pending_appends.h"
 #include "storage_server/request_admitter.h"
 #include "storage_server/served_disk.h"
 
@@ -54,6 +54,8 @@ class StorageShard final : private HeartbeatSender::Listener {
 
   Result<ServedDisk*> FindDisk(DiskId id) const;
   ShardStatistics BuildStatistics() const;
+  ClockReading ReadClock() const { return {clock_id_, executor_.GetTime()}; }
+  bool IsRecent(const WriteRequest& request) const;
   void RegisterClientHandlers();
   void RegisterMemberHandlers();
   void RegisterDiskHandlers();
@@ -68,8 +70,8 @@ class StorageShard final : private HeartbeatSender::Listener {
 
   Executor& executor_;
   Transport& transport_;
-  // The latest origin so far, so that the clock that measures the age of a write never steps back.
-  WallTime write_clock_origin_ = ReadClockOrigin(executor_);
+  const uint64_t clock_id_ = executor_.GenerateRandom() | 1;
+  PendingAppends pending_appends_;
   const ShardOptions options_;
   Dispatcher dispatcher_;
   LeaderClient leader_;

@@ -1,6 +1,4 @@
 // A follower opens a file while its own mount and another one append to it.
-#include <absl/strings/match.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -122,23 +120,12 @@ TEST(FollowerTest, KernelSizeCoversAcknowledgedAppendsAfterOpen) {
   RunSeeds([](FollowerRun& run) { run.FollowAppends(/*is_create=*/false); });
 }
 
-// WRONG141.
-void ExpectFailure(const std::function<void(FollowerRun&)>& run_scenario) {
-  testing::TestPartResultArray failures;
-  {
-    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
-    RunSeeds(run_scenario);
-  }
-  ASSERT_GT(failures.size(), 0);
-  EXPECT_TRUE(absl::StrContains(failures.GetTestPartResult(0).message(), "kernel().size()"));
+TEST(FollowerTest, KernelSizeCoversAcknowledgedAppendsAfterCreateOfExistingFile) {
+  RunSeeds([](FollowerRun& run) { run.FollowAppends(/*is_create=*/true); });
 }
 
-TEST(FollowerTest, KnownIssueCreateOfOpenFileLeavesKernelSizeTooSmall) {
-  ExpectFailure([](FollowerRun& run) { run.FollowAppends(/*is_create=*/true); });
-}
-
-TEST(FollowerTest, KnownIssueStatReplyFromBeforeOpenLowersKernelSize) {
-  ExpectFailure(&FollowerRun::ApplyOldStatAfterOpen);
+TEST(FollowerTest, StatReplyFromBeforeOpenDoesNotLowerKernelSize) {
+  RunSeeds(&FollowerRun::ApplyOldStatAfterOpen);
 }
 
 }  // namespace

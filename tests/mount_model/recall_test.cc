@@ -1,5 +1,4 @@
 // How long page reads and other clients' writes wait for each other.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -209,15 +208,36 @@ TEST_F(RecallTest, UnknownKernelSizeIsRaisedDuringLocalExtension) {
   EXPECT_GE(mount.kernel().size(), kPageCount * getpagesize());
 }
 
-// HANG130, expected to fail.
-TEST_F(RecallTest, KnownIssueDeadWriterDelaysExclusivePageReadUntilItsSessionExpires) {
+TEST_F(RecallTest, DeadWriterDelaysExclusivePageReadOnlyUntilItIsFenced) {
   SimulatedMount& mapper = StartMount("mapper", /*is_writable=*/true);
   mounts_.front().CutPower();
-  const TimePoint start_time = GetTime();
   const auto page = StartLoad(mapper);
-  ASSERT_TRUE(RunUntil([&] { return !page->empty(); }, kSessionTimeout + 5s));
-  const Duration read_delay = GetTime() - start_time;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(read_delay, 5s), "read_delay");
+  EXPECT_TRUE(RunUntil([&] { return !page->empty(); }, 5s));
+}
+
+TEST_F(RecallTest, WriteOfCutOffClientDoesNotLandUnderAnExclusivePage) {
+  SimulatedMount& mapper = StartMount("mapper", /*is_writable=*/true);
+  StartStalledWrite();
+  bool has_no_leader = true;
+  cluster_.network().AddDeliveryFilter([&](const Envelope& envelope, Delivery& delivery) {
+    delivery.is_dropped |=
+        has_no_leader && envelope.source == "stalled" && !IsSentToStorage(envelope, "stalled");
+  });
+  const auto page = StartLoad(mapper);
+  ASSERT_TRUE(RunUntil([&] { return !page->empty(); }, 5s));
+  is_cut_off_ = false;
+  RunFor(8s);
+  char stored_byte = 0;
+  mapper.handle().Read(0, std::span(&stored_byte, 1), {},
+                       [](const Result<size_t>& length) { EXPECT_TRUE(length); });
+  ASSERT_TRUE(RunUntil([&] { return stored_byte != 0; }));
+  EXPECT_EQ(stored_byte, 'x');
+
+  has_no_leader = false;
+  ASSERT_TRUE(RunUntil([&] { return has_stalled_write_ended_; }, 5s));
+  const auto new_page = StartLoad(mapper);
+  ASSERT_TRUE(RunUntil([&] { return !new_page->empty(); }));
+  EXPECT_EQ(new_page->front(), 's');
 }
 
 }  // namespace

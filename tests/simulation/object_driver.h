@@ -63,7 +63,7 @@ class ObjectDriver {
     }
     if constexpr (requires { request.file_system; }) request.file_system = map_.GetIdentity();
     if constexpr (requires { request.send_time; })
-      request.send_time = executor_.GetWallTime() + clock_offset_;
+      request.send_time = shard_clock_.GetLowerBound(executor_.GetTime());
     SendRequest(*transport_, disk.address, Lane::kData, request, std::move(payload), 2s, std::move(done));
   }
 
@@ -115,7 +115,7 @@ class ObjectDriver {
     return error.code == ErrorCode::kStaleGeneration || ClassifyError(error.code) == ErrorClass::kPermanent;
   }
   bool IsFinal(const WriteReply& reply) {
-    if (reply.server_time) clock_offset_ = *reply.server_time - executor_.GetWallTime();
+    shard_clock_ = {reply.server_time, executor_.GetTime()};
     return reply.receipt.is_admitted;
   }
   template <typename Reply>
@@ -131,7 +131,7 @@ class ObjectDriver {
   const std::unique_ptr<Transport> transport_;
   ClusterMap map_;
   uint64_t sequence_ = 0;
-  Duration clock_offset_{};
+  RemoteClock shard_clock_;
 };
 
 }  // namespace fairfs

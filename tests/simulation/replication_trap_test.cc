@@ -212,7 +212,8 @@ TEST_F(ReplicationTrapTest, Trap9DamagedDataIsRepairedFromTheOtherCopy) {
   RunFor(1s);
   CorruptData(*primary_, write);
   RestartServersAfterPowerLoss(PowerLossMode::kDropAll);
-  CutLinks(GetClient(1), [&](const SimulatedHost& peer) { return &peer == secondary_; });
+  // Unlike a cut link, this also stops a read that the primary relays.
+  DropMessages(ReadRequest::kType, /*is_reply=*/false, *secondary_);
   ExpectData(1, write);
   WipeDisks(*secondary_);
   secondary_->Start();

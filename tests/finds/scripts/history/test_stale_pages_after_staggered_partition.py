@@ -47,6 +47,7 @@ def run_attempt(name, delay_s):
     cluster.cut_links(cluster.storage_nodes, cluster.metadata_nodes)
     time.sleep(5 - delay_s)
     cluster.restore_links()
+    time.sleep(2)  # The writer may still take the leader for absent.
     is_stopped.set()
     for thread in threads:
         thread.join(60)
