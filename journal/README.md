@@ -50,6 +50,7 @@ the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each
 
 - [The formats of erasure-coded data](chunk-formats.md)
 - [The codec and the code sets](code-sets.md)
+- [Repairing, moving and collecting chunks](chunk-repair.md)
 - [The chunk store](chunk-store.md)
 - [The migration protocol, modelled before it is built](migration-protocol.md)
 - [Evictions, and surviving the loss of a former group](retirement.md)

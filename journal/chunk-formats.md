@@ -77,10 +77,7 @@ has it yet, and it is unrelated to `SegmentBases::floor`. The protocol's three c
 so the reader must check each length against `GetChunkLength`. After `kNotFound` it must fetch the layout. Chunks have no
 read-ahead or hints yet, and their reads are not relayed. If `has_exact_holes` is false, a conditional write cannot tell stored zeros from data.
 
-**Pools and repair.** `DiskInfo` has no pool, and no table is stored or sent. Repair is `PlanMemberReplacements`, `BeginMemberReplacement`, `ListChunksRequest` on the set's other members,
-`InspectChunkRequest`, `RebuildPieces`, an upload as `kRepairJob`, and `FinishMemberReplacement`. The last does not check which disk was filled, so the leader must.
-A disk that has lost log records or was rolled back may lack chunks, and only a listing shows which. Drain, `status`, fsck and the periodic scrub do not know chunks.
-An upload can finish after its base was deleted, so collection needs a budgeted scan. The leader permits a deletion if the attempt is `kDeleting`, or if it has neither the attempt nor the base and no restore is unfinished.
+**Repair and collection** are [built](chunk-repair.md).
 
 **Restore.** Descriptions give the base, and the listings give the members of each set. Adopt bases with k chunks from the newest down, skip overlaps, and adopt none below an eviction record.
 A description has the base's first `end`, so later truncations are known only from the objects.

@@ -44,6 +44,6 @@ Wrong guess: that moving members until each disk has its apportioned count is mi
 
 So both belong off the leader's request thread, and clients should fetch only the sets whose `modified_version` is new.
 
-The default below 7 failure domains is two copies, as today. With 5 or 6, 2+2 would survive two failures in the same space; its small reads and repairs were not measured.
+The default below 7 failure domains is copies: three from 4 domains, and otherwise two. With 5 or 6, 2+2 would survive two failures in the same space; its small reads and repairs were not measured.
 
 With 32 sets for each disk, any three disks of one set are fatal: on 1,536 disks, 0.1% of all triples. Three whole servers almost always share a set.

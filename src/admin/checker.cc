@@ -4,6 +4,7 @@
 #include <set>
 #include <thread>
 
+#include "admin/chunk_checker.h"
 #include "admin/group_contents.h"
 #include "admin/health.h"
 
@@ -287,7 +288,9 @@ class Checker {
 Result<CheckReport> CheckCluster(AdminClient& client, bool verifies_data) {
   Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{}, kConnectTimeout);
   FAIRFS_RETURN_IF_ERROR(status);
-  return Checker(client, std::move(status->map)).Run(verifies_data);
+  Result<CheckReport> report = Checker(client, std::move(status->map)).Run(verifies_data);
+  if (report) CheckChunks(client, verifies_data, *report);
+  return report;
 }
 
 }  // namespace fairfs

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "admin/pool_health.h"
+#include "admin/stripe_health.h"
 #include "protocol/pools.h"
 #include "replication/attachment.h"
 #include "replication/flash_shares.h"
@@ -246,6 +247,7 @@ Json DescribeHealth(const ClusterConfig& config, const Result<ClusterStatus>& st
   if (status) {
     document["metadata_servers"] = DescribeMetadataServers(*status);
     document["groups"] = DescribeGroups(status->map, problems);
+    document["stripes"] = DescribeStripes(*status, problems);
     document["usage"] = {{"capacity_bytes", status->usage.capacity_bytes},
                          {"free_bytes", status->usage.free_bytes},
                          {"file_count", status->usage.file_count}};
@@ -265,7 +267,7 @@ Json DescribeHealth(const ClusterConfig& config, const Result<ClusterStatus>& st
           fmt::format("{} on storage server {} has failed {} reads since it was opened",
                       GetDiskPath(config, key), key.first, slot.read_error_count));
     }
-    if (document["groups"]["unavailable"] == 0)
+    if (document["groups"]["unavailable"] == 0 && status->stripes.lost_count == 0)
       document["health"] = problems.empty() ? "healthy" : "degraded";
   }
   document["problems"] = problems;

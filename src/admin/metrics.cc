@@ -109,6 +109,13 @@ std::string FormatMetrics(const Json& sample, const Interval& interval, Duration
     metrics.AddValue("replica_groups", "The number of replica groups in each state.", {{"state", state}},
                      count);
   }
+  const Json& stripes = sample["stripes"];
+  for (const char* state : {"total", "degraded", "critical", "lost"})
+    metrics.AddValue("stripes", "The number of stripes of encoded data.", {{"state", state}}, stripes[state]);
+  metrics.AddValue("chunk_repair_remaining_bytes", "The chunks that are yet to be rebuilt or moved.", {},
+                   stripes["remaining_bytes"]);
+  metrics.AddValue("chunk_repair_bytes_total", "The chunks that the running servers have rebuilt or moved.",
+                   {}, stripes["repaired_bytes"]);
   metrics.AddValue("files", "The number of inodes.", {}, sample["usage"]["file_count"]);
   for (const MetricField& metric : kPoolMetrics) {
     for (const Json& pool : sample["pools"])

@@ -38,15 +38,17 @@ Result<void> CheckFileSystem(AdminClient& client, const MaintenanceArguments& ar
     fmt::print("{}\n", FormatJson({{"group_count", report->group_count},
                                    {"object_count", report->object_count},
                                    {"changing_object_count", report->changing_object_count},
+                                   {"chunk_count", report->chunk_count},
                                    {"verified_bytes", report->verified_bytes},
                                    {"repaired_count", report->repaired_count},
                                    {"problems", report->problems}},
                                   2));
   } else {
     for (const std::string& problem : report->problems) fmt::print("{}\n", EscapeText(problem));
-    fmt::print("{} groups, {} objects ({} being written), {} verified, {} ranges repaired, {} problems\n",
-               report->group_count, report->object_count, report->changing_object_count,
-               FormatSize(report->verified_bytes), report->repaired_count, report->problems.size());
+    fmt::print(
+        "{} groups, {} objects ({} being written), {} chunks, {} verified, {} ranges repaired, {} problems\n",
+        report->group_count, report->object_count, report->changing_object_count, report->chunk_count,
+        FormatSize(report->verified_bytes), report->repaired_count, report->problems.size());
   }
   if (report->problems.empty()) return {};
   return MakeError(ErrorCode::kCorrupt, "the check found {} problem{}", report->problems.size(),
@@ -218,6 +220,27 @@ Result<std::vector<DrainedGroup>> ListDrainedGroups(AdminClient& client, const C
   return groups;
 }
 
+Result<void> CheckCodesAfterDrain(const ClusterStatus& status, const std::vector<DiskId>& drained) {
+  const ClusterMap& map = status.map;
+  if (status.stripes.stripe_count == 0) return {};
+  for (const CodeSetTable& table : map.code_tables) {
+    std::set<std::string_view> domains;
+    bool is_affected = false;
+    for (const DiskInfo& disk : map.disks) {
+      if (disk.pool != table.pool || disk.mode != DiskMode::kActive) continue;
+      const bool is_drained = std::ranges::count(drained, disk.id) != 0;
+      is_affected |= is_drained;
+      if (!is_drained) domains.insert(disk.failure_domain);
+    }
+    if (table.is_used && is_affected && domains.size() < table.code.GetWidth()) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "data with the erasure code {} needs {} failure domains, and {} would remain",
+                       FormatErasureCode(table.code), table.code.GetWidth(), domains.size());
+    }
+  }
+  return {};
+}
+
 // Refuses a drain that could never finish, or that would leave no room for a second copy.
 Result<void> CheckSpaceToDrain(AdminClient& client, const ClusterStatus& status,
                                const std::vector<DiskId>& drained) {
@@ -241,6 +264,7 @@ Result<void> CheckSpaceToDrain(AdminClient& client, const ClusterStatus& status,
   }
   if (domains.size() < 2)
     return MakeError(ErrorCode::kInvalidArgument, "fewer than two failure domains would remain");
+  FAIRFS_RETURN_IF_ERROR(CheckCodesAfterDrain(status, drained));
   if (spare_bytes < 0)
     return MakeError(ErrorCode::kNoSpace, "the other disks lack {} for the data", FormatSize(-spare_bytes));
   Result<std::vector<DrainedGroup>> groups = ListDrainedGroups(client, map, drained);
@@ -317,6 +341,9 @@ Result<void> AcceptLoss(AdminClient& client, const MaintenanceArguments& argumen
       return ForwardError(accepted);
     }
   }
+  AcceptChunkLossRequest chunk_loss{.lost_disks = *selected_disks};
+  std::erase_if(chunk_loss.lost_disks, [&](DiskId disk) { return map.disks[disk.value].is_up; });
+  if (!chunk_loss.lost_disks.empty()) FAIRFS_RETURN_IF_ERROR(client.CallLeader(chunk_loss, kRequestTimeout));
   fmt::print("{} waiting groups now continue with the copies that are online\n", group_count);
   return {};
 }

@@ -1,6 +1,7 @@
 // The commands find and purge.
 #include <iostream>
 
+#include "admin/damage_finder.h"
 #include "cli/attribute_text.h"
 #include "cli/client_connection.h"
 #include "cli/option_values.h"
@@ -23,6 +24,7 @@ struct ScanArguments {
   OptionalText type;
   bool is_null_terminated = false;
   bool is_long = false;
+  bool is_damaged = false;
   bool is_dry_run = false;
   bool is_quiet = false;
 };
@@ -79,12 +81,20 @@ Result<void> PrintMatch(ClientRuntime& runtime, const ScanArguments& arguments, 
   return PrintPath(arguments, path, arguments.is_long ? FormatLongAttributes(attributes) + ' ' : "");
 }
 
-Result<void> FindEntries(ClientRuntime& runtime, const ScanArguments& arguments) {
+// With `damage_finder`, lists only the files that it names.
+Result<void> FindEntries(ClientRuntime& runtime, const ScanArguments& arguments,
+                         DamageFinder* damage_finder) {
   const Result<EntryFilter> filter = ParseFilter(arguments);
   if (!filter) return ForwardError(filter);
   const auto print_matches = [&](const std::string& directory,
                                  const std::vector<ScanMatch>& matches) -> Result<void> {
     for (const auto& [name, attributes] : matches) {
+      if (damage_finder != nullptr) {
+        if (!attributes || attributes->type != FileType::kRegular) continue;
+        const Result<bool> is_damaged = damage_finder->IsDamaged(FileId{attributes->inode});
+        FAIRFS_RETURN_IF_ERROR(is_damaged);
+        if (!*is_damaged) continue;
+      }
       FAIRFS_RETURN_IF_ERROR(PrintMatch(runtime, arguments, *filter, JoinPath(directory, name),
                                         attributes.value_or(FileAttributes())));
     }
@@ -93,6 +103,19 @@ Result<void> FindEntries(ClientRuntime& runtime, const ScanArguments& arguments)
   const Result<TreeScanTotals> totals =
       ScanTree(runtime, {.path = arguments.path, .filter = *filter, .handle_matches = print_matches});
   return totals ? CheckTotals(*totals) : ForwardError(totals);
+}
+
+Result<void> RunFind(const GlobalOptions& options, const ScanArguments& arguments) {
+  const auto find = [&](DamageFinder* finder) {
+    return MakeClientAction(
+        [&](Client& client) { return FindEntries(GetRuntime(client), arguments, finder); })(options);
+  };
+  if (!arguments.is_damaged) return find(nullptr);
+  const auto client = AdminClient::Connect(options.config_path);
+  FAIRFS_RETURN_IF_ERROR(client);
+  Result<DamageFinder> finder = DamageFinder::Create(**client);
+  FAIRFS_RETURN_IF_ERROR(finder);
+  return find(&*finder);
 }
 
 Result<void> PurgeEntries(ClientRuntime& runtime, const ScanArguments& arguments) {
@@ -139,8 +162,8 @@ void RegisterCommands(Command root) {
       .AddOption("PATH", arguments->path, "The directory (default /)")
       .AddOption("--type", arguments->type, "f, d, l, p, s, b or c, as for find(1)")
       .AddOption("-l,--long", arguments->is_long, "Show the mode, owner, size and modification time")
-      .SetAction(MakeClientAction(
-          [arguments](Client& client) { return FindEntries(GetRuntime(client), *arguments); }));
+      .AddOption("--damaged", arguments->is_damaged, "Files with data that is lost or cannot be read now")
+      .SetAction([arguments](const GlobalOptions& options) { return RunFind(options, *arguments); });
   AddSharedOptions(
       root.AddSubcommand("purge", "Remove and list the files below a directory that meet all conditions"),
       *arguments)

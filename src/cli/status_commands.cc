@@ -4,6 +4,7 @@
 #include "admin/pool_health.h"
 #include "admin/releases.h"
 #include "admin/sampler.h"
+#include "admin/stripe_health.h"
 #include "cli/commands.h"
 #include "cli/path_text.h"
 #include "common/parse.h"
@@ -38,6 +39,7 @@ void PrintSummary(const Json& sample) {
     if (count != 0 || state == "healthy")
       fmt::print("{}{} {}", std::exchange(separator, ", "), count.dump(), state);
   }
+  if (sample["stripes"]["total"] != 0) fmt::print("\nencoded stripes   {}", FormatStripes(sample["stripes"]));
   const Json& usage = sample["usage"];
   fmt::print("\nspace             {} of {} free, {} files\n", FormatSize(usage["free_bytes"]),
              FormatSize(usage["capacity_bytes"]), usage["file_count"].dump());
@@ -53,7 +55,8 @@ void PrintSummary(const Json& sample) {
 
 Result<void> ShowStatus(AdminClient& client, const StatusArguments& arguments) {
   const auto is_settled = [](const Json& sample) {
-    return sample["health"] == "healthy" && sample["groups"]["moving"] == 0;
+    return sample["health"] == "healthy" && sample["groups"]["moving"] == 0 &&
+           sample["stripes"]["incomplete_member_count"] == 0;
   };
   const TimePoint deadline =
       std::chrono::steady_clock::now() + ConvertFromSeconds(std::clamp(arguments.wait_s, 0.0, 1e8));
@@ -104,7 +107,7 @@ Result<void> ShowSpace(AdminClient& client, const StatusArguments& arguments) {
   for (const Json& pool : health["pools"]) {
     if (health["pools"].size() > 1) print_row("pool", "", "", pool, EscapeField(pool["name"]));
   }
-  print_row("total", "", "", health["usage"], "(for files, which are stored twice)");
+  print_row("total", "", "", health["usage"], "(for files, without copies and parity)");
   return {};
 }
 

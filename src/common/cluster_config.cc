@@ -174,6 +174,7 @@ Result<ClusterConfig> ReadClusterConfig(const Result<TomlTable>& root, const std
   if (!root) return ForwardError(root);
   ClusterConfig config;
   root->ReadString("name", config.name);
+  root->ReadNumber("scrub_period_days", config.scrub_period_days, 0.0001, 3650);
   const auto is_name_character = [](char character) {
     return absl::ascii_isalnum(character) || character == '-' || character == '_';
   };
@@ -270,8 +271,10 @@ Result<ClusterConfig> ParseClusterConfig(std::string_view text, const std::strin
 
 std::string FormatClusterConfig(const ClusterConfig& config, const std::string& directory) {
   const SchedulerConfig& scheduler = config.scheduler;
-  std::string text = fmt::format("name = {}\n\n[scheduler]\nseek_discount = {}\n",
-                                 QuoteTomlString(config.name), scheduler.seek_discount);
+  std::string text = fmt::format("name = {}\n", QuoteTomlString(config.name));
+  if (config.scrub_period_days != kDefaultScrubPeriodDays)
+    text += fmt::format("scrub_period_days = {}\n", config.scrub_period_days);
+  text += fmt::format("\n[scheduler]\nseek_discount = {}\n", scheduler.seek_discount);
   text += FormatBaseline(scheduler);
   text += FormatMigration(config.migration);
   text += FormatSecurity(config.security, directory);

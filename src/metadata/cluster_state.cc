@@ -11,6 +11,7 @@
 #include "metadata/storage_contact.h"
 #include "replication/attachment.h"
 #include "replication/rebalancer.h"
+#include "replication/usable_space.h"
 
 namespace fairfs {
 namespace {
@@ -179,13 +180,7 @@ Result<void> ClusterState::AcceptChunkLoss(const std::vector<DiskId>& lost_disks
   return {};
 }
 
-void ClusterState::MarkCodeTableUsed(CodeTableId id) {
-  const CodeSetTable* table = map_.FindCodeTable(id);
-  if (table == nullptr || table->is_used) return;
-  CodeTableUpdate update = CodeTableUpdate::CopyHeader(*table);
-  update.table.is_used = true;
-  SubmitChanges({.code_tables = {update}});
-}
+void ClusterState::MarkCodeTableUsed(CodeTableId id) { SubmitChanges(code_sets_.MarkTableUsed(id)); }
 
 Result<void> ClusterState::ChangeGroup(const ChangeGroupRequest& request) {
   const GroupInfo* current = map_.FindGroup(request.group);
@@ -360,13 +355,8 @@ Result<std::vector<StripeTarget>> ClusterState::SelectGroups(const std::vector<W
 }
 
 FileSystemUsage ClusterState::GetUsage() const {
-  FileSystemUsage usage;
-  for (const DiskInfo& disk : map_.disks) {
-    if (disk.mode == DiskMode::kRemoved) continue;
-    usage.capacity_bytes += disk.capacity_bytes / 2;
-    if (disk.IsPlaceable()) usage.free_bytes += controller_.GetFreeBytes(disk) / 2;
-  }
-  return usage;
+  const UsableSpace space = ComputeUsableSpace(map_, controller_.monitor());
+  return {.capacity_bytes = space.capacity_bytes, .free_bytes = space.free_bytes};
 }
 
 uint64_t ClusterState::CountReplicatedBytes() const {

@@ -1,6 +1,7 @@
 // Everything that a metadata server does only as the leader. Exists for one term.
 #pragma once
 
+#include "metadata/base_liveness.h"
 #include "metadata/cluster_state.h"
 #include "metadata/disk_witness.h"
 #include "metadata/file_lease_table.h"
@@ -39,6 +40,9 @@ class Leader {
   void FindDeletedFiles(const FindDeletedFilesRequest& request, Callback<FindDeletedFilesReply> done);
 
   MigrationTable& migrations() { return migrations_; }
+  void GetBaseLiveness(const GetBaseLivenessRequest& request, Callback<GetBaseLivenessReply> done) {
+    ServeBaseLiveness(state_, cluster_, request, std::move(done));
+  }
 
   void PollLeases(const Peer& peer, const PollLeasesRequest& request, Callback<PollLeasesReply> done);
 

@@ -1,4 +1,5 @@
 // The table of client requests, and the handlers that use the leader's state in memory.
+#include "metadata/base_liveness.h"
 #include "metadata/leader.h"
 #include "metadata/operations.h"
 
@@ -46,7 +47,7 @@ const Leader::Route* Leader::FindRoute(MessageType type) {
       SetQuotaRequest, ListQuotasRequest, RemoveQuotaRequest, GetPathUsageRequest, RecordAccessRequest,
       FindDataRangesRequest, PreviewScanRequest, ApplyScanRequest, JobActivityRequest, ListLocksRequest,
       SetPoolCodeRequest, AcceptChunkLossRequest, GetPoolPolicyRequest, ListClientsRequest,
-      EvictClientRequest>();
+      EvictClientRequest, InspectFileRequest>();
   const auto route = routes.find(type);
   return route == routes.end() ? nullptr : &route->second;
 }

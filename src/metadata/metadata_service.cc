@@ -159,6 +159,11 @@ void MetadataService::RegisterHandlers() {
       [this](const Peer&, const DescribeObjectsRequest& request, Callback<DescribeObjectsReply> done) {
         done(leader_ ? leader_->migrations().DescribeObjects(request) : MakeNotLeaderError());
       });
+  dispatcher_.Register<GetBaseLivenessRequest>(
+      [this](const Peer&, const GetBaseLivenessRequest& request, Callback<GetBaseLivenessReply> done) {
+        if (!leader_) return done(MakeNotLeaderError());
+        leader_->GetBaseLiveness(request, std::move(done));
+      });
   dispatcher_.Register<GetReplicaStatusRequest>([this](const Peer&, const GetReplicaStatusRequest&,
                                                        Callback<ReplicaStatus> done) { done(GetStatus()); });
   dispatcher_.Register<ReadSnapshotRequest>(

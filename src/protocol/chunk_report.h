@@ -45,7 +45,8 @@ struct ChunkReport {
   std::vector<StoredMember> stored_members;  // In order of id. May be a minute old.
   std::vector<MemberRepair> repairs;
   std::vector<StrayMember> stray_members;
-  uint64_t repaired_bytes = 0;  // By this incarnation.
+  uint64_t repaired_bytes = 0;   // By this incarnation.
+  uint64_t counted_version = 0;  // Of the map, before `stored_members` was counted.
 };
 
 // A stripe is here the chunks of one base in one code set. The counts are estimates from the disks' reports.

@@ -63,7 +63,7 @@ struct CodeSetTable {
   ErasureCode code;
   uint64_t version = 0;  // Of the cluster map, at the last change.
   std::vector<CodeSet> sets;
-  // An attempt has used it. Until then it holds no disk in use, and is built again when the disks change.
+  // It may have chunks. Otherwise it holds no disk in use, and is built again when the disks change.
   bool is_used = false;
   bool is_default = false;   // No administrator has chosen it, so its pool may get a wider code as it grows.
   uint64_t disk_digest = 0;  // Of the disks for which it was last balanced.

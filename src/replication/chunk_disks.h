@@ -35,6 +35,10 @@ class ChunkDisks {
   // The caller updates the counts when it changes a member.
   MemberCounts& GetCounts(DiskId disk) { return counts_[disk.value]; }
 
+  // A search that finds no disk for a member visits all of them, so it is not repeated at once.
+  bool IsSearchDue() const { return monitor_.GetClock() >= search_time_; }
+  void PostponeSearch() { search_time_ = monitor_.GetClock() + 2s; }
+
   // True if the disk has failed, has a successor in its slot, or has been down for `delay`.
   bool IsLost(const DiskInfo& disk, Duration delay = kMemberReplacementDelay) const;
   // Returns the disks that were down and have reported their chunks since the last call.
@@ -52,6 +56,7 @@ class ChunkDisks {
   std::map<DiskId, Duration> return_times_;
   std::vector<MemberCounts> counts_;
   uint64_t counted_version_ = 0;
+  Duration search_time_{};
 };
 
 }  // namespace fairfs

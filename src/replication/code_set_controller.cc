@@ -83,7 +83,48 @@ ClusterMapUpdate CodeSetController::PlanChanges(bool uses_default_codes) {
   PlanMemberChanges(disks_, editor, changes.disks);
   changes.code_tables = editor.TakeUpdates();
   if (!changes.empty()) return changes;
+  for (const CodeSetTable& table : map_.code_tables) PlanRelease(table, editor);
+  changes.code_tables = editor.TakeUpdates();
+  if (!changes.empty()) return changes;
   for (const CodeSetTable& table : map_.code_tables) builder_.PlanTable(table, editor);
+  return {.code_tables = editor.TakeUpdates()};
+}
+
+void CodeSetController::PlanRelease(const CodeSetTable& table, CodeTableEditor& editor) {
+  if (!table.is_used) return;
+  bool is_needed = map_.FindPool(table.pool)->code_table != table.id;
+  uint64_t counted_version = UINT64_MAX;
+  for (const DiskInfo& disk : map_.disks) {
+    const MemberCounts& counts = disks_.GetCounts(disk.id);
+    if (counts.member_count + counts.leaving_count == 0) continue;
+    const ChunkReport& report = disks_.GetReport(disk.id);
+    const auto get_table = [](const StoredMember& member) { return member.id.set.table; };
+    if (!disk.is_up || std::ranges::binary_search(report.stored_members, table.id, {}, get_table)) return;
+    is_needed |= disk.mode == DiskMode::kDraining && disk.pool == table.pool;
+    counted_version = std::min(counted_version, report.counted_version);
+  }
+  if (!is_needed || counted_version == 0) return;
+  const auto [fence, is_new] = fence_versions_.try_emplace(table.id, map_.version + 1);
+  if (!is_new && counted_version < fence->second) return;
+  for (uint32_t index = 0; index < table.sets.size(); ++index) {
+    CodeSet set = table.sets[index];
+    if (!is_new) {
+      for (CodeSetMember& member : set.members) member = {member.disk};
+    }
+    editor.PutSet({table.id, index}, std::move(set));
+  }
+  if (is_new) return;
+  editor.EditHeader(table.id).is_used = false;
+  editor.EditHeader(table.id).disk_digest = 0;
+  fence_versions_.erase(fence);
+}
+
+ClusterMapUpdate CodeSetController::MarkTableUsed(CodeTableId id) {
+  fence_versions_.erase(id);
+  const CodeSetTable* table = map_.FindCodeTable(id);
+  if (table == nullptr || table->is_used) return {};
+  CodeTableEditor editor(map_);
+  editor.EditHeader(id).is_used = true;
   return {.code_tables = editor.TakeUpdates()};
 }
 

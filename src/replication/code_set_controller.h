@@ -22,13 +22,21 @@ class CodeSetController {
   Result<ClusterMapUpdate> SetPoolCode(std::string_view pool_name, ErasureCode code);
   Result<ClusterMapUpdate> AcceptLoss(const std::vector<DiskId>& lost_disks) const;
 
+  // Returns the changes that must precede the logging of an attempt or a base in the table.
+  ClusterMapUpdate MarkTableUsed(CodeTableId id);
+
   StripeHealth GetHealth() const;
 
  private:
+  // Makes an empty table unused, if its pool has left it or a drain waits for it.
+  void PlanRelease(const CodeSetTable& table, CodeTableEditor& editor);
+
   const ClusterMap& map_;
   ChunkDisks disks_;
   CodeTableBuilder builder_;
   Duration next_plan_time_{};
+  // The version from which no attempt that began earlier can commit in the table. None has begun since.
+  std::map<CodeTableId, uint64_t> fence_versions_;
 };
 
 }  // namespace fairfs

@@ -127,6 +127,7 @@ class MemberReplacer {
       const DiskInfo& disk = map_.disks[previous.value];
       if (!needs_space && disk.IsPlaceable() && editor_.CanJoin(id, disk)) return previous;
     }
+    disks_.PostponeSearch();
     return std::nullopt;
   }
 
@@ -161,7 +162,7 @@ void PlanMemberChanges(ChunkDisks& disks, CodeTableEditor& editor, std::vector<D
     disk_changes.emplace_back(disk).sequence_floor = disks.monitor().GetHighestSequence(disk);
   }
   for (const DiskId id : disks.TakeReturnedDisks()) replacer.RestoreMembers(editor.map().disks[id.value]);
-  replacer.ReplaceUnsuitableMembers();
+  if (disks.IsSearchDue()) replacer.ReplaceUnsuitableMembers();
 }
 
 void RecordLostChunks(const std::set<DiskId>& disks, bool is_given_up, CodeTableEditor& editor) {

@@ -70,8 +70,9 @@ void ChunkReadService::ReadChunk(const ReadChunkRequest& request, ReplyCallback<
   const uint64_t size = std::min<uint64_t>(request.length, kMaxPieceLength);
   if (const auto deferral = disk.admission().Admit(tag, /*is_write=*/false, size))
     return done(WithPayload<ReadChunkReply>{{*deferral}});
-  auto finish = [this, &disk, tag, size, start_time = executor_.GetTime(),
+  auto finish = [this, &disk, id = request.chunk, tag, size, start_time = executor_.GetTime(),
                  done = std::move(done)](Result<WithPayload<ReadChunkReply>> reply) mutable {
+    if (!reply) disk.HandleChunkError(id, reply.error());
     admitter_.FinishRequest(disk, tag, /*is_write=*/false, size, start_time,
                             reply ? &reply->body.receipt : nullptr);
     done(std::move(reply));

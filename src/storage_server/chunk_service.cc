@@ -1,5 +1,7 @@
 #include "storage_server/chunk_service.h"
 
+#include "storage_server/chunk_space.h"
+
 namespace fairfs {
 namespace {
 
@@ -8,17 +10,10 @@ constexpr size_t kListPageSize = 4096;
 
 ChunkStore& GetChunks(ServedDisk& disk) { return disk.engine()->GetStore().GetChunks(); }
 
-// Leaves the space that replica groups have been promised, and the reserve for repairs.
-Result<void> CheckSpace(ServedDisk& disk, JobId job, uint64_t length) {
-  SpaceLedger& ledger = disk.replicas()->context().space;
-  const uint64_t free_bytes = ledger.AdjustUsage(disk.engine()->GetStore().GetUsage()).free_bytes;
-  if (length > free_bytes && job != kRepairJob)
-    return MakeError(ErrorCode::kNoSpace, "a chunk of {} bytes exceeds the {} free bytes", length,
-                     free_bytes);
-  // The store counts the chunk from its creation on.
-  FAIRFS_RETURN_IF_ERROR(ledger.AcquireRepairSpace(length, free_bytes));
-  ledger.ReleaseRepairSpace(length);
-  return {};
+uint64_t HashPiece(const WriteChunkRequest& request) {
+  uint64_t hash = request.offset;
+  for (const uint32_t checksum : request.checksums) hash = MixBits(hash + checksum + 1);
+  return hash;
 }
 
 }  // namespace
@@ -44,8 +39,19 @@ ChunkService::ChunkService(Executor& executor, Dispatcher& dispatcher, RequestAd
       [this](const Peer&, const InspectChunkRequest& request, auto done) {
         const Result<ServedDisk*> disk = find_disk_(request.disk);
         if (!disk) return done(ForwardError(disk));
-        if (request.is_scrub) return GetChunks(**disk).ScrubChunk(request.chunk, std::move(done));
-        GetChunks(**disk).ReadDescription(request.chunk, kRepairJob, std::move(done));
+        auto finish = [disk = *disk, id = request.chunk,
+                       done = std::move(done)](Result<ChunkDescription> result) mutable {
+          if (!result) disk->HandleChunkError(id, result.error());
+          done(std::move(result));
+        };
+        if (request.is_scrub) return GetChunks(**disk).ScrubChunk(request.chunk, std::move(finish));
+        GetChunks(**disk).ReadDescription(request.chunk, kRepairJob, std::move(finish));
+      });
+  dispatcher.Register<RepairMemberRequest>(
+      [this](const Peer&, const RepairMemberRequest& request, auto done) {
+        const Result<ServedDisk*> disk = find_disk_(request.disk);
+        if (!disk) return done(ForwardError(disk));
+        (*disk)->chunk_repairer().RepairMember(request.member, std::move(done));
       });
   dispatcher.Register<DeleteChunksRequest>([this](const Peer&, DeleteChunksRequest request, auto done) {
     DeleteChunks(std::move(request), std::move(done));
@@ -89,7 +95,7 @@ Result<EmptyReply> ChunkService::CreateChunk(const CreateChunkRequest& request) 
     return MakeError(ErrorCode::kUnavailable, "the shard has the maximum of {} uploads", kMaxUploadCount);
   const Result<uint64_t> length = ValidateChunkDescription(request.description);
   FAIRFS_RETURN_IF_ERROR(length);
-  FAIRFS_RETURN_IF_ERROR(CheckSpace(**disk, request.job, *length));
+  FAIRFS_RETURN_IF_ERROR(CheckChunkSpace((*disk)->replicas()->context(), *length, request.job == kRepairJob));
   Result<std::unique_ptr<ChunkWriter>> writer =
       GetChunks(**disk).CreateChunk(request.description, request.job, request.stream);
   FAIRFS_RETURN_IF_ERROR(writer);
@@ -107,17 +113,22 @@ void ChunkService::WriteChunk(WriteChunkRequest request, Buffer payload,
     return done(MakeError(ErrorCode::kInvalidArgument, "job {:x} differs from the upload's job {:x}", tag.job,
                           upload->job));
   }
+  // The store would refuse a repetition after the seal.
+  const uint64_t hash = HashPiece(request);
+  if (upload->written_pieces.contains(hash)) return done(WithPayload<ServiceReceipt>{});
   const uint64_t size = std::min(payload.size(), kMaxPieceLength);
   if (const auto deferral = disk->admission().Admit(tag, /*is_write=*/true, size))
     return done(WithPayload<ServiceReceipt>{*deferral});
   disk->queue().RecordArrival(tag, /*is_write=*/true, size);
   upload->writer->WritePiece(
       request.offset, std::move(payload), std::move(request.checksums),
-      [this, disk = disk, tag, size, start_time = executor_.GetTime(),
+      [this, disk = disk, target = request.target, hash, tag, size, start_time = executor_.GetTime(),
        done = std::move(done)](Result<void> result) mutable {
         ServiceReceipt receipt{.cost = size, .queue_time = executor_.GetTime() - start_time};
         admitter_.FinishRequest(*disk, tag, /*is_write=*/true, size, start_time, result ? &receipt : nullptr);
         if (!result) return done(ForwardError(result));
+        if (const auto entry = uploads_.find(target); entry != uploads_.end())
+          entry->second.written_pieces.insert(hash);
         done(WithPayload<ServiceReceipt>{receipt});
       });
 }
@@ -139,6 +150,11 @@ void ChunkService::DeleteChunks(DeleteChunksRequest request, Callback<EmptyReply
     return done(MakeError(ErrorCode::kLimitExceeded, "{} bases and chunks exceed the maximum {}", count,
                           kMaxChunkDeletionCount));
   }
+  // The uploads of an aborted attempt would hold their zones until the timeout.
+  const std::set<BaseId> bases(request.bases.begin(), request.bases.end());
+  std::erase_if(uploads_, [&](const auto& entry) {
+    return entry.first.disk == request.disk && bases.contains(entry.second.chunk.base);
+  });
   (*disk)->engine()->SubmitWrite(
       {.job = kCleanJob, .ordering_key = executor_.GetWallTime()}, /*is_replica=*/false,
       DeleteChunksRecord{std::move(request.bases), std::move(request.chunks)}, Buffer(),

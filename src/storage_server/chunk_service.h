@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "storage_server/request_admitter.h"
 #include "store/chunk_store.h"
@@ -23,7 +24,8 @@ class ChunkService {
     ChunkId chunk;
     JobId job;
     std::unique_ptr<ChunkWriter> writer;
-    TimePoint request_time;  // Of the latest one.
+    TimePoint request_time;             // Of the latest one.
+    std::set<uint64_t> written_pieces;  // Hashes of their offsets and checksums.
   };
 
   // Also refuses a sender from before a restore, or of another file system.

@@ -7,11 +7,6 @@
 namespace fairfs {
 namespace {
 
-constexpr Duration kScrubPeriod = 7 * 24h;
-// A nearly empty disk is scrubbed more often, so that the delay between objects stays short.
-constexpr double kMinScrubBytesPerSecond = 256 * kKiB;
-constexpr Duration kFirstScrubDelay = 5min;
-constexpr Duration kIdleScrubDelay = 10s;
 constexpr Duration kOrphanScanInterval = 30s;
 constexpr Duration kUnusedObjectScanInterval = 5s;
 constexpr size_t kOrphanScanObjectCount = 1024;
@@ -22,12 +17,18 @@ constexpr uint64_t kProbeLength = kMiB;
 
 }  // namespace
 
-DiskMaintenance::DiskMaintenance(ReplicaSet& replicas, LeaderClient& leader, StoreScheduler& scheduler)
-    : replicas_(replicas), disk_(replicas.context()), leader_(leader), scheduler_(scheduler) {
+DiskMaintenance::DiskMaintenance(ReplicaSet& replicas, LeaderClient& leader, StoreScheduler& scheduler,
+                                 const ChunkMaintenance& chunks, Duration scrub_period)
+    : replicas_(replicas),
+      disk_(replicas.context()),
+      leader_(leader),
+      scheduler_(scheduler),
+      chunks_(chunks),
+      scrub_period_(scrub_period) {
   // A random start lets a disk that restarts often cover all of its groups.
   const std::vector<GroupId> groups = disk_.GetStore().ListGroups();
   if (!groups.empty()) scrub_cursor_.group = groups[disk_.executor.GenerateRandom() % groups.size()];
-  disk_.executor.ScheduleAfter(kFirstScrubDelay, [this] { ScrubNextObject(); });
+  disk_.executor.ScheduleAfter(GetFirstScrubDelay(scrub_period), [this] { ScrubNextObject(); });
   disk_.executor.SchedulePeriodically(kOrphanScanInterval, [this] { CollectOrphans(); });
   disk_.executor.SchedulePeriodically(kRestoreInterval, [this] { StartRestores(); });
   if (disk_.map.GetIdentity().restore_stamp != 0)
@@ -85,22 +86,23 @@ void DiskMaintenance::ScrubNextObject() {
   const uint64_t offset = std::exchange(scrub_offset_, 0);
   const std::vector<ObjectSummary> objects = TakeObjects(scrub_cursor_, 1);
   const GroupInfo* group = objects.empty() ? nullptr : disk_.map.FindGroup(objects.front().object.group);
+  if (objects.empty()) scrub_pacer_.Reset();
   if (group == nullptr) return continue_after(kIdleScrubDelay);
   const auto replica = replicas_.FindReplica(group->id, group->epoch);
   if (!replica) return continue_after(kIdleScrubDelay);
 
   const StoreUsage usage = disk_.GetStore().GetUsage();
-  const double bytes_per_second = std::max(
-      kMinScrubBytesPerSecond, (usage.capacity_bytes - usage.free_bytes) / ConvertToSeconds(kScrubPeriod));
+  const uint64_t used_bytes = usage.capacity_bytes - usage.free_bytes;
+  const uint64_t total_bytes = used_bytes - std::min(used_bytes, chunks_.CountStoredBytes());
   const ObjectId object = objects.front().object;
   ScrubObject((*replica)->context(), object, object == cursor ? offset : 0,
-              [this, object, continue_after, bytes_per_second](const Result<ScrubReply>& reply) {
+              [this, object, continue_after, total_bytes](const Result<ScrubReply>& reply) {
                 if (reply && reply->end < kMaxFileSize) {
                   scrub_cursor_ = object;
                   scrub_offset_ = reply->end;
                 }
-                const uint64_t cost = std::max<uint64_t>(reply ? reply->verified_bytes : 0, kMinStripeUnit);
-                continue_after(ConvertFromSeconds(cost / bytes_per_second));
+                continue_after(scrub_pacer_.Advance(reply ? reply->verified_bytes : 0, total_bytes,
+                                                    scrub_period_, disk_.executor.GetTime()));
               });
 }
 

@@ -5,14 +5,16 @@
 
 #include "protocol/leader_client.h"
 #include "replication/replica_set.h"
+#include "storage_server/chunk_maintenance.h"
 
 namespace fairfs {
 
-// Verifies every object about once a week, and deletes the objects of files that no longer exist. Such
-// orphans come from a write that arrives after its file's tombstone has expired.
+// Verifies every object once in each `scrub_period`, and deletes the objects of files that no longer exist.
+// Such orphans come from a write that arrives after its file's tombstone has expired.
 class DiskMaintenance {
  public:
-  DiskMaintenance(ReplicaSet& replicas, LeaderClient& leader, StoreScheduler& scheduler);
+  DiskMaintenance(ReplicaSet& replicas, LeaderClient& leader, StoreScheduler& scheduler,
+                  const ChunkMaintenance& chunks, Duration scrub_period);
 
  private:
   // The attempts to fetch the lost pieces of one group.
@@ -41,6 +43,9 @@ class DiskMaintenance {
   DiskContext& disk_;
   LeaderClient& leader_;
   StoreScheduler& scheduler_;
+  const ChunkMaintenance& chunks_;
+  const Duration scrub_period_;
+  ScrubPacer scrub_pacer_;
   ObjectId scrub_cursor_;
   uint64_t scrub_offset_ = 0;  // In the object at `scrub_cursor_`.
   ObjectId orphan_cursor_;

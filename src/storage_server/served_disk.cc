@@ -15,6 +15,8 @@ ServedDisk::ServedDisk(Executor& executor, Transport& transport, LeaderClient& l
       leader_(leader),
       map_(map),
       disk_(std::move(disk)),
+      scrub_period_(options.scrub_period),
+      run_in_background_(options.run_in_background),
       on_slowdown_(std::move(on_slowdown)),
       start_time_(executor.GetTime()),
       incarnation_(executor.GenerateRandom() | 1),
@@ -102,7 +104,10 @@ void ServedDisk::HandleMapChange() {
   queue_.SetPool(info->pool);
   replicas_->context().flash_shares.SetCallbacks([this](JobId job) { return queue_.GetJobWeight(job); },
                                                  [this] { executor_.Post([this] { on_slowdown_(); }); });
-  maintenance_ = std::make_unique<DiskMaintenance>(*replicas_, leader_, *engine_);
+  chunk_maintenance_ =
+      std::make_unique<ChunkMaintenance>(replicas_->context(), leader_, scrub_period_, run_in_background_);
+  maintenance_ =
+      std::make_unique<DiskMaintenance>(*replicas_, leader_, *engine_, *chunk_maintenance_, scrub_period_);
   if (store_->HasLostRecords()) {
     engine_->SubmitWrite({.job = kUrgentJob}, /*is_replica=*/false, AcknowledgeLossRecord{}, Buffer(),
                          [](const Result<ServiceReceipt>&) {});
@@ -146,6 +151,7 @@ std::optional<DiskReport> ServedDisk::BuildReport() {
   }
   if (replicas() != nullptr) {
     replicas_->FillReport(report);
+    report.chunks = chunk_maintenance_->BuildReport();
     const DiskInfo& registered = map_.disks[replicas_->context().disk.value];
     FlashShares& shares = replicas_->context().flash_shares;
     shares.SetEnabled(CanSpill(map_, registered.pool));
@@ -173,6 +179,12 @@ void ServedDisk::GoOffline(Error error) {
   spdlog::error("the disk in slot {} is offline: {}", disk_.slot, error.message);
   failure_ = std::move(error);
   if (replicas_) replicas_->Shutdown();
+  if (chunk_maintenance_) chunk_maintenance_->Stop();
+}
+
+void ServedDisk::HandleChunkError(const ChunkId& chunk, const Error& error) {
+  if (replicas() != nullptr && (error.code == ErrorCode::kCorrupt || error.code == ErrorCode::kIoError))
+    chunk_repairer().RecordDamage(chunk);
 }
 
 uint64_t ServedDisk::CountDamagedObjects() const {

@@ -4,10 +4,12 @@
 #include <memory>
 #include <optional>
 
+#include "common/cluster_config.h"
 #include "protocol/leader_client.h"
 #include "replication/group_inventory.h"
 #include "replication/replica_set.h"
 #include "scheduler/admission_controller.h"
+#include "storage_server/chunk_maintenance.h"
 #include "storage_server/disk_engine.h"
 #include "storage_server/disk_maintenance.h"
 #include "storage_server/monitored_device.h"
@@ -25,6 +27,11 @@ struct DiskOptions {
   StoreOptions store;
   SchedulerOptions scheduler;
   DiskEngineOptions engine;
+  Duration scrub_period = kDefaultScrubPeriodDays * 24h;
+  BackgroundRunner run_in_background = [](Task work, Task done) {
+    work();
+    done();
+  };
 };
 
 // Opens its store, waits until the cluster map has its incarnation, and then serves until it fails.
@@ -48,6 +55,8 @@ class ServedDisk {
   // changed.
   Result<void> CheckIdentity() const;
   void GoOffline(Error error);
+  // Starts the repair of a chunk whose read has failed with `error`, if that means damage.
+  void HandleChunkError(const ChunkId& chunk, const Error& error);
   // See SlotStatistics::damaged_object_count.
   uint64_t CountDamagedObjects() const;
 
@@ -61,6 +70,8 @@ class ServedDisk {
   DiskEngine* engine() { return engine_.get(); }
   // Null unless the disk is registered and online.
   ReplicaSet* replicas() { return failure_ ? nullptr : replicas_.get(); }
+  // Requires that `replicas` is not null.
+  MemberRepairer& chunk_repairer() { return chunk_maintenance_->repairer(); }
 
  private:
   void HandleOpenedStore(Result<std::unique_ptr<Store>> store, const DiskEngineOptions& options);
@@ -74,6 +85,8 @@ class ServedDisk {
   LeaderClient& leader_;
   const ClusterMap& map_;
   const ShardDisk disk_;
+  const Duration scrub_period_;
+  const BackgroundRunner run_in_background_;
   Task on_slowdown_;
   const TimePoint start_time_;
   const uint64_t incarnation_;
@@ -89,6 +102,7 @@ class ServedDisk {
   std::unique_ptr<Store> store_;
   std::unique_ptr<DiskEngine> engine_;
   std::unique_ptr<ReplicaSet> replicas_;
+  std::unique_ptr<ChunkMaintenance> chunk_maintenance_;
   std::unique_ptr<DiskMaintenance> maintenance_;
 };
 

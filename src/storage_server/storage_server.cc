@@ -5,6 +5,7 @@
 #include <deque>
 #include <thread>
 
+#include "common/thread_pool.h"
 #include "disk/disk_kind.h"
 #include "migration/threaded_worker.h"
 #include "rpc/stop_signals.h"
@@ -18,6 +19,7 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kOpenCheckInterval = 100ms;
+constexpr size_t kDecoderCountPerShard = 2;  // Each rebuilds about 300 MB/s of 8+2.
 // Covers the log buffers and the payloads of a burst of writes.
 constexpr size_t kInitialReservePerShard = 48 * kMiB;
 constexpr size_t kMaxReservePerShard = 128 * kMiB;  // In addition to the read caches.
@@ -57,12 +59,21 @@ class StorageServer {
     pthread_setname_np(pthread_self(), fmt::format("shard-{}", index).c_str());
     std::vector<std::unique_ptr<BlockDevice>> devices;
     const std::unique_ptr<Transport> transport = loop.CreateTransport(identity_.transport_options);
+    DiskOptions disk_options = BuildDiskOptions(config_.scheduler);
+    disk_options.scrub_period = ConvertFromSeconds(config_.scrub_period_days * ConvertToSeconds(24h));
+    ThreadPool decoders(kDecoderCountPerShard);
+    disk_options.run_in_background = [&](Task work, Task done) {
+      decoders.Post([&loop, work = std::move(work), done = std::move(done)]() mutable {
+        work();
+        loop.PostFromAnyThread(std::move(done));
+      });
+    };
     StorageShard shard(loop, *transport,
                        {.server = id_,
                         .failure_domain = server_.GetFailureDomain(),
                         .address = server_.GetShardAddress(index),
                         .metadata_addresses = metadata_addresses_,
-                        .disk = BuildDiskOptions(config_.scheduler),
+                        .disk = disk_options,
                         .capability_key = identity_.capability_key,
                         .on_replaced_metadata = std::bind_front(&StorageServer::HandleReplacedMetadata, this),
                         .migrate_segment = std::bind_front(&ThreadedWorker::MigrateSegment,
@@ -89,6 +100,7 @@ class StorageServer {
     }
     loop.SetIdlePolicy([&] { return ChooseIdlePolicy(shard.disks(), loop.GetTime()); });
     loop.Run();
+    decoders.Stop();
   }
 
   void WatchOpening(EventLoop& loop, ServedDisk& disk) {

@@ -10,3 +10,6 @@ add_test(NAME simulation_move_seeds COMMAND fairfs_simulate --move-pressure --se
 add_test(NAME simulation_flash_seeds COMMAND fairfs_simulate --flash --move-pressure --seed-count 24 --jobs 2)
 set_tests_properties(simulation_seeds simulation_move_seeds simulation_flash_seeds
   PROPERTIES LABELS simulation TIMEOUT 1800)
+
+add_executable(chunk_repair_model chunk_repair_model_main.cc)
+target_link_libraries(chunk_repair_model fairfs_simulation CLI11::CLI11)

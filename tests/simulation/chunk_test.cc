@@ -14,6 +14,8 @@ namespace fairfs {
 namespace {
 
 constexpr FileId kFile{9};
+// The leader has not issued it, so its chunks are not collected.
+constexpr BaseId kBase{uint64_t{1} << 62};
 constexpr JobId kJob = MakeJobId("ocean");
 constexpr ErasureCode kCode{4, 2};
 constexpr uint64_t kPieceLength = 64 * kKiB;
@@ -36,8 +38,7 @@ class ChunkScenario : public testing::Test {
       disks.push_back({disk.id, disk.failure_domain, disk.capacity_bytes});
     table_ = {.code = kCode};
     ASSERT_OK(ExtendCodeSetTable(table_, disks));
-    const BaseRequest request{
-        BaseId{1}, kFile, {0, 4 * kMiB}, {{100, kMiB}, {2 * kMiB, 3 * kMiB + Draw(kMiB)}}};
+    const BaseRequest request{kBase, kFile, {0, 4 * kMiB}, {{100, kMiB}, {2 * kMiB, 3 * kMiB + Draw(kMiB)}}};
     base_.emplace(
         PlanBase(table_, request, [](DiskId) { return true; }, {96 * kKiB, 4 * kKiB, 256 * kKiB}).value());
   }

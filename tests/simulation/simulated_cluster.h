@@ -28,6 +28,7 @@ struct ClusterOptions {
   // The first WaitUntilSettled gives the capacity pool this code, and waits for its table.
   std::optional<ErasureCode> erasure_code;
   std::optional<MigrationOptions> migration;  // See SimulationContext. Each host adds its identity.
+  std::optional<Duration> scrub_period;
 };
 
 // The methods that wait advance virtual time, so they must not be called from a task.

@@ -35,7 +35,8 @@ class SimulatedDisk::ObservedDevice final : public BlockDevice {
   void Write(uint64_t offset, Buffer data, Callback<void> done) override {
     if (offset < store::kFirstZoneAddress && disk_.is_superblock_hanging_)
       return hung_writes_.push_back(std::move(done));
-    if (offset >= store::kFirstZoneAddress && disk_.failing_operation_ != DiskOperation::kWrite) {
+    if (disk_.options_.remembers_writes && offset >= store::kFirstZoneAddress &&
+        disk_.failing_operation_ != DiskOperation::kWrite) {
       disk_.writes_.push_back({get_true_time_(), offset, data.size(), disk_.written_bytes_.size()});
       disk_.written_bytes_.append(data.view());
     }
@@ -68,7 +69,8 @@ std::shared_ptr<BlockDevice> SimulatedDisk::OpenDevice(Executor& executor,
   auto device = std::make_shared<ObservedDevice>(*this, executor, std::move(get_true_time));
   if (!options_.is_modelled) return device;
   const auto model = std::make_shared<ModelledDevice>(
-      executor, std::move(device), options_.is_flash ? BuildDiskModel(kReferenceFlashModel) : DiskModel());
+      executor, std::move(device),
+      options_.model.value_or(options_.is_flash ? BuildDiskModel(kReferenceFlashModel) : DiskModel()));
   model_ = model;
   return model;
 }

@@ -15,6 +15,8 @@ struct SimulatedDiskOptions {
   bool is_modelled = false;      // Adds the service times of the reference disk.
   bool ignores_flushes = false;  // A planted bug: its server acknowledges writes that are not durable.
   bool is_flash = false;         // As its server reports. If it is modelled, it is the reference flash drive.
+  std::optional<DiskModel> model;  // With `is_modelled`, instead of the reference disk.
+  bool remembers_writes = true;    // For HasPersisted, which costs a copy of each write.
 };
 
 class SimulatedDisk {

@@ -76,6 +76,7 @@ void StorageHost::StartComponents() {
     components_->worker = MigrationWorker::Create(executor(), transport(), std::move(*migration));
     options.migrate_segment = std::bind_front(&MigrationWorker::MigrateSegment, components_->worker.get());
   }
+  options.disk.scrub_period = context().scrub_period.value_or(options.disk.scrub_period);
   components_->shard.emplace(executor(), transport(), std::move(options), std::move(shard_disks));
   FAIRFS_CHECK(components_->shard->Start());
 }

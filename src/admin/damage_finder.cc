@@ -1,0 +1,124 @@
+#include "admin/damage_finder.h"
+
+#include "admin/group_contents.h"
+#include "admin/health.h"
+#include "erasure/set_health.h"
+#include "protocol/chunk_repair_messages.h"
+#include "protocol/retirement.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kConnectTimeout = 15s;
+constexpr Duration kInspectionTimeout = 30s;
+constexpr Duration kRepairTimeout = 10min;
+
+}  // namespace
+
+Result<DamageFinder> DamageFinder::Create(AdminClient& client) {
+  Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{}, kConnectTimeout);
+  FAIRFS_RETURN_IF_ERROR(status);
+  DamageFinder finder(client, std::move(status->map));
+  for (const GroupInfo& group : finder.map_.groups) {
+    if (GetGroupState(finder.map_, group) == GroupState::kUnavailable) {
+      finder.unavailable_groups_.insert(group.id);
+    } else {
+      FAIRFS_RETURN_IF_ERROR(finder.FindDamagedObjects(group));
+    }
+  }
+  FAIRFS_RETURN_IF_ERROR(finder.FindLostChunks(status->stripes.lossy_members));
+  return finder;
+}
+
+// An object is damaged only if each of its full copies that is online is.
+Result<void> DamageFinder::FindDamagedObjects(const GroupInfo& group) {
+  std::optional<std::set<ObjectId>> damaged;
+  for (const GroupMember& member : group.members) {
+    if (!member.is_synced || !map_.disks[member.disk.value].is_up || (damaged && damaged->empty())) continue;
+    const Result<std::vector<ObjectSummary>> objects = ListGroupObjects(client_, map_, group, member.disk);
+    FAIRFS_RETURN_IF_ERROR(objects);
+    std::set<ObjectId> remaining;
+    for (const ObjectSummary& summary : *objects) {
+      if (summary.damage != ObjectDamage::kNone && (!damaged || damaged->contains(summary.object)))
+        remaining.insert(summary.object);
+    }
+    damaged = std::move(remaining);
+  }
+  for (const ObjectId& object : damaged.value_or(std::set<ObjectId>()))
+    files_with_damaged_objects_.insert(object.file);
+  return {};
+}
+
+Result<void> DamageFinder::FindLostChunks(const std::vector<MemberId>& members) {
+  std::vector<std::pair<Address, RepairMemberRequest>> calls;
+  for (const MemberId id : members) {
+    const CodeSet* set = FindCodeSet(map_, id.set);
+    if (set == nullptr) continue;
+    const DiskId disk = set->members.at(id.index).disk;
+    calls.emplace_back(map_.disks[disk.value].address, RepairMemberRequest{disk, id});
+  }
+  for (const Result<RepairMemberReply>& reply : client_.CallShards(calls, kRepairTimeout)) {
+    FAIRFS_RETURN_IF_ERROR(reply);
+    for (const LostChunk& chunk : reply->lost_chunks) lost_bases_.insert(chunk.base);
+  }
+  return {};
+}
+
+Result<bool> DamageFinder::IsDamaged(FileId file) {
+  if (files_with_damaged_objects_.contains(file)) return true;
+  for (InspectFileRequest request{.file = file};;) {
+    const Result<InspectFileReply> reply = client_.CallLeader(request);
+    if (!reply && reply.error().code == ErrorCode::kStaleHandle) return false;
+    FAIRFS_RETURN_IF_ERROR(reply);
+    if (reply->has_lost_ranges) return true;
+    for (const SegmentLayout& layout : reply->layouts) {
+      ByteRange range = GetSegmentRange(layout.index, reply->segment_size);
+      range.end = std::min(range.end, reply->exact_size.value_or(kMaxFileSize));
+      const auto is_lost = [&](const BaseRecord& base) { return HasUndecodableStripe(base); };
+      if (UsesUnavailableGroup(layout, range) || std::ranges::any_of(layout.bases.bases, is_lost))
+        return true;
+    }
+    if (reply->is_last_page) return false;
+    request.first_index = uint64_t{reply->layouts.back().index} + 1;
+  }
+}
+
+bool DamageFinder::UsesUnavailableGroup(const SegmentLayout& layout, ByteRange range) const {
+  const auto is_unavailable = [&](GroupId group) { return unavailable_groups_.contains(group); };
+  if (std::ranges::none_of(ListLayoutGroups(layout), is_unavailable)) return false;
+  const StripeMap stripes(layout);
+  for (uint64_t offset = range.begin; offset < range.end; offset += layout.stripe_unit) {
+    const GroupId group = stripes.GetGroup(offset);
+    if (is_unavailable(group) && !IsRetired(layout.bases, group, offset)) return true;
+  }
+  return false;
+}
+
+bool DamageFinder::HasUndecodableStripe(const BaseRecord& base) {
+  if (lost_bases_.contains(base.id)) return true;
+  std::map<CodeSetId, std::vector<ChunkId>> doubtful_chunks;
+  for (const auto& [id, length] : BaseMap(base).ListChunks()) {
+    const CodeSet* set = FindCodeSet(map_, id.set);
+    if (set == nullptr) return true;
+    if (!IsMemberAvailable(map_, set->members.at(id.member_index))) doubtful_chunks[id.set].push_back(id);
+  }
+  for (const auto& [set, chunks] : doubtful_chunks) {
+    if (chunks.size() <= base.code.parity_count) continue;
+    std::vector<std::pair<Address, InspectChunkRequest>> calls;
+    for (const ChunkId& id : chunks) {
+      const CodeSetMember& member = FindCodeSet(map_, set)->members[id.member_index];
+      for (const DiskId disk : member.ListHolders()) {
+        if (map_.disks[disk.value].is_up)
+          calls.emplace_back(map_.disks[disk.value].address, InspectChunkRequest{disk, id});
+      }
+    }
+    std::set<ChunkId> present;
+    for (const Result<ChunkDescription>& description : client_.CallShards(calls, kInspectionTimeout)) {
+      if (description) present.insert(description->id);
+    }
+    if (chunks.size() - present.size() > base.code.parity_count) return true;
+  }
+  return false;
+}
+
+}  // namespace fairfs

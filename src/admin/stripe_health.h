@@ -1,0 +1,14 @@
+// The part of the cluster's health that concerns erasure-coded data.
+#pragma once
+
+#include "admin/health.h"
+
+namespace fairfs {
+
+// Returns the field "stripes" of `fairfs status --json`, and appends to `problems`.
+Json DescribeStripes(const ClusterStatus& status, std::vector<std::string>& problems);
+
+// Returns a line for `fairfs status`, from that field.
+std::string FormatStripes(const Json& stripes);
+
+}  // namespace fairfs

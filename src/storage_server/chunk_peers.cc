@@ -1,0 +1,99 @@
+#include "storage_server/chunk_peers.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kPeerTimeout = 20s;
+constexpr Duration kLeaderTimeout = 3s;
+
+}  // namespace
+
+template <typename Request>
+void ChunkPeers::Send(const Request& request, ReplyCallback<Request> done) {
+  const DiskInfo& info = disk_.map.disks.at(request.disk.value);
+  if (!info.is_up) return done(MakeError(ErrorCode::kUnavailable, "disk {} is down", request.disk));
+  SendRequest(disk_.transport, info.address, Lane::kData, request, Buffer(), kPeerTimeout, std::move(done));
+}
+
+Coroutine ChunkPeers::ListChunks(DiskId holder, MemberId member, Callback<std::vector<ChunkSummary>> done) {
+  std::vector<ChunkSummary> chunks;
+  ListChunksRequest request{holder, {member.set, BaseId(), member.index}};
+  while (true) {
+    const auto reply = co_await AwaitCallback<WithPayload<ListChunksReply>>(
+        [&](auto resume) { Send(request, std::move(resume)); });
+    if (!reply) co_return done(ForwardError(reply));
+    const std::vector<ChunkSummary>& page = reply->body.chunks;
+    std::ranges::copy_if(page, std::back_inserter(chunks), [&](const ChunkSummary& chunk) {
+      return chunk.id.set == member.set && chunk.id.member_index == member.index;
+    });
+    if (page.empty() || page.back().id.set != member.set) co_return done(std::move(chunks));
+    request.first = page.back().id;
+    ++request.first.member_index;
+  }
+}
+
+Coroutine ChunkPeers::ReadDescription(CodeSet set, DiskId first_holder, ChunkId first_chunk,
+                                      Callback<ChunkDescription> done) {
+  std::vector<InspectChunkRequest> requests(1, InspectChunkRequest{first_holder, first_chunk});
+  for (size_t index = 0; index < set.members.size(); ++index) {
+    for (const DiskId holder : set.members[index].ListHolders())
+      requests.push_back({holder, {first_chunk.set, first_chunk.base, static_cast<uint8_t>(index)}});
+  }
+  Error failure{ErrorCode::kCorrupt, fmt::format("no disk can describe {}", FormatChunkId(first_chunk))};
+  for (const InspectChunkRequest& request : requests) {
+    auto reply = co_await AwaitCallback<WithPayload<ChunkDescription>>(
+        [&](auto resume) { Send(request, std::move(resume)); });
+    if (reply && reply->body.id == request.chunk && ValidateChunkDescription(reply->body))
+      co_return done(std::move(reply->body));
+    if (!reply && reply.error().code != ErrorCode::kNotFound && reply.error().code != ErrorCode::kCorrupt)
+      failure = reply.error();
+  }
+  done(tl::unexpected(std::move(failure)));
+}
+
+Coroutine ChunkPeers::ReadPiece(DiskId holder, ChunkId chunk, FileId file, ByteRange range,
+                                Callback<CodedPiece> done) {
+  const TimePoint start_time = disk_.executor.GetTime();
+  ReadChunkRequest request{.disk = holder,
+                           .chunk = chunk,
+                           .file = file,
+                           .tag = {kRepairJob, disk_.executor.GetWallTime()},
+                           .offset = range.begin,
+                           .length = static_cast<uint32_t>(range.end - range.begin)};
+  while (true) {
+    auto reply = co_await AwaitCallback<WithPayload<ReadChunkReply>>(
+        [&](auto resume) { Send(request, std::move(resume)); });
+    if (!reply) co_return done(ForwardError(reply));
+    if (reply->body.receipt.is_admitted) {
+      // The codec would take the rest of a short piece for zeros.
+      if (reply->payload.size() != request.length) {
+        co_return done(MakeError(ErrorCode::kProtocolError, "disk {} sent {} bytes of {}, expected {}",
+                                 holder, reply->payload.size(), FormatChunkId(chunk), request.length));
+      }
+      co_return done(
+          CodedPiece{chunk.member_index, std::move(reply->payload), std::move(reply->body.checksums)});
+    }
+    co_await AwaitDelay(disk_.executor, reply->body.receipt.retry_delay);
+    request.tag.client_wait = disk_.executor.GetTime() - start_time;
+  }
+}
+
+Coroutine ChunkPeers::GetLiveness(std::vector<BaseId> bases, Callback<std::vector<BaseLiveness>> done) {
+  std::vector<BaseLiveness> states;
+  GetBaseLivenessRequest request{disk_.map.GetIdentity()};
+  while (states.size() < bases.size()) {
+    const auto page = std::span(bases).subspan(states.size());
+    request.bases.assign(page.begin(), page.begin() + std::min(page.size(), kMaxBaseQueryCount));
+    const auto reply = co_await AwaitCallback<GetBaseLivenessReply>(
+        [&](auto resume) { leader_.Send(request, kLeaderTimeout, std::move(resume)); });
+    if (!reply) co_return done(ForwardError(reply));
+    if (reply->states.size() != request.bases.size()) {
+      co_return done(MakeError(ErrorCode::kProtocolError, "the leader sent {} states for {} bases",
+                               reply->states.size(), request.bases.size()));
+    }
+    states.insert(states.end(), reply->states.begin(), reply->states.end());
+  }
+  done(std::move(states));
+}
+
+}  // namespace fairfs

@@ -1,0 +1,26 @@
+// Finds the committed chunks that one disk lacks of one member of a code set.
+#pragma once
+
+#include <set>
+
+#include "storage_server/chunk_peers.h"
+
+namespace fairfs {
+
+struct MissingChunk {
+  DiskId witness;          // Has listed `witnessed`.
+  ChunkSummary witnessed;  // A chunk of the same base and set.
+};
+
+struct MemberAudit {
+  // In order of base. For an incomplete member, it may include bases that are too small to use the member.
+  std::vector<MissingChunk> missing_chunks;
+  // Otherwise a disk that could not be listed, or the audit of a restore, may reveal further chunks.
+  bool is_conclusive = false;
+};
+
+// `set` is the current membership. The local chunks of `damaged_bases` count as missing.
+Coroutine AuditMember(ChunkPeers& peers, MemberId member, CodeSet set, std::set<BaseId> damaged_bases,
+                      Callback<MemberAudit> done);
+
+}  // namespace fairfs

@@ -1,0 +1,74 @@
+// Keeps complete the members of code sets that one disk holds. See journal/chunk-repair.md.
+#pragma once
+
+#include "storage_server/member_audit.h"
+
+namespace fairfs {
+
+// Audits a member while the map has it as incomplete, after damage, soon after the start and daily, and
+// rebuilds what it lacks. The sets that lack the most members go first.
+class MemberRepairer {
+ public:
+  // The references must outlive this object.
+  MemberRepairer(ChunkPeers& peers, const BackgroundRunner& run_in_background)
+      : peers_(peers), run_in_background_(run_in_background) {}
+
+  // Follows the map, and starts the work that is due. Called several times a second.
+  void Update();
+  void RecordDamage(const ChunkId& chunk);
+  void RepairMember(MemberId id, Callback<RepairMemberReply> done);
+  // No audit starts while the result exists, so none counts a chunk that is about to be deleted.
+  std::shared_ptr<void> PauseAudits();
+  void FillReport(ChunkReport& report) const;
+
+ private:
+  // One audit, and the rebuilding of what it finds.
+  struct Pass {
+    CodeSet set;
+    std::set<BaseId> damaged_bases;
+    std::vector<Callback<RepairMemberReply>> waiters;
+    std::optional<MemberAudit> audit;
+    size_t next_index = 0;  // In `audit->missing_chunks`.
+    uint32_t running_count = 0;
+    MemberRepair progress;
+    RepairMemberReply result;      // Its lost chunks may also be on disks that are down.
+    std::optional<Error> failure;  // The last one that a later pass may not have.
+  };
+
+  struct Member {
+    uint64_t membership_version = 0;
+    TimePoint audit_time;
+    TimePoint resume_time;  // Until then, it leaves the disks to more urgent repairs.
+    Duration retry_delay{};
+    uint32_t offline_holder_count = 0;  // In its set. A disk that returns ends the wait for a retry.
+    std::shared_ptr<Pass> pass;
+    std::optional<MemberRepair> last_result;
+    std::set<BaseId> undecodable_bases;  // In the last pass.
+    // For the next pass.
+    std::set<BaseId> damaged_bases;
+    std::vector<Callback<RepairMemberReply>> waiters;
+  };
+
+  void FollowSet(CodeSetId id, const CodeSet& set);
+  // Returns the number of unavailable members of the set, and whether this member is known to lack chunks.
+  std::pair<uint32_t, bool> GetUrgency(MemberId id, const Member& member) const;
+  void StartSteps();
+  Coroutine RunAudit(MemberId id, std::shared_ptr<Pass> pass);
+  Coroutine RunRebuild(MemberId id, std::shared_ptr<Pass> pass);
+  void FinishStep(MemberId id, const std::shared_ptr<Pass>& pass);
+  void FinishPass(Member& member, Pass& pass);
+  // True if a disk of the set also serves the repair of a set that lacks more members.
+  bool ShouldYield(const CodeSet& set);
+
+  ChunkPeers& peers_;
+  const BackgroundRunner& run_in_background_;
+  std::map<MemberId, Member> members_;
+  std::map<CodeTableId, uint64_t> table_versions_;  // That `members_` reflects.
+  uint32_t step_count_ = 0;
+  uint64_t repaired_bytes_ = 0;
+  std::weak_ptr<void> audit_pause_;
+  std::map<DiskId, uint32_t> disk_urgencies_;  // The most members that a repairable set of each disk lacks.
+  TimePoint urgency_expiry_time_;
+};
+
+}  // namespace fairfs
