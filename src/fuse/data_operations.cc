@@ -217,7 +217,9 @@ void ReplyDirectRead(const KernelRequest& request, FileId source, uint64_t offse
   MountState& mount = request.mount();
   if (data.empty()) return ReplyData(request, data);
   const std::optional<TimePoint> pin_time = mount.files.CheckForDroppedBuffer(request.GetThreadId());
-  if (!pin_time) return ReplyData(request, data);
+  if (!pin_time)
+    return mount.files.HasMappedPages() ? ReplyData(request, data)
+                                        : mount.channel.ReplyUnordered(request.get(), data);
   const auto buffer = std::make_shared<Result<MappedBuffer>>(MappedBuffer());
   const auto is_cancelled = [cancellation = request.options().cancellation] {
     return cancellation->IsCancelled();

@@ -9,8 +9,9 @@
 namespace fairfs {
 namespace {
 
-// Smaller writes are copied, so that they do not each hold a whole receive buffer.
-constexpr size_t kMinRetainedSize = kMaxRequestDataSize / 4;
+constexpr uint32_t kMaxReaderHelperCount = 3;
+// A smaller reply is written in less time than another thread takes to wake.
+constexpr size_t kMinBackgroundReplySize = 64 * kKiB;
 constexpr uint32_t kAllowMmapFlag2 = 1U << 4;  // FUSE_DIRECT_IO_ALLOW_MMAP, since Linux 6.6.
 // The kernel's queue is taken to be no longer: it admits 65,535 background requests, and one for each thread.
 constexpr uint64_t kMaxQueuedRequestCount = 1 << 17;
@@ -27,6 +28,13 @@ void ExtendInitReply(fuse_init_out& reply) {
 
 }  // namespace
 
+KernelChannel::KernelChannel(Executor& executor, const KernelAgent& agent, InodeLockTracker& inode_locks)
+    : executor_(executor),
+      agent_(agent),
+      inode_locks_(inode_locks),
+      reader_(std::min(ChooseMaxIoThreadCount(), kMaxReaderHelperCount)),
+      reply_writer_(ChooseMaxIoThreadCount()) {}
+
 void KernelChannel::Attach(fuse_session* session, Interceptor interceptor) {
   session_ = session;
   interceptor_ = std::move(interceptor);
@@ -35,29 +43,32 @@ void KernelChannel::Attach(fuse_session* session, Interceptor interceptor) {
 void KernelChannel::Resume(const std::string& init_request, const std::vector<std::string>& held_requests) {
   is_resumed_ = true;
   init_request_ = init_request;
-  ProcessStoredRequest(init_request_);
+  ProcessRequest(Buffer::CopyFrom(init_request_));
   gate_.Close();
   for (const std::string& request : held_requests) gate_.AdmitRequest(request, /*is_agent_waiting=*/false);
 }
 
-bool KernelChannel::ReceiveRequest() {
-  if (buffer_.empty()) buffer_ = Buffer::Allocate(kMaxRequestSize);
-  const ssize_t size = read(GetDevice(), buffer_.data(), buffer_.size());
-  if (size <= 0) {
-    if (size == 0 || errno == ENODEV || errno == ECONNABORTED) fuse_session_exit(session_);
-    RunQueueWaiters();
-    return false;
+size_t KernelChannel::ReceiveRequests() {
+  const ReceivedRequests received = reader_.ReadRequests(GetDevice());
+  unhandled_count_ = received.requests.size();
+  for (const Buffer& request : received.requests) {
+    --unhandled_count_;
+    HandleRequest(request);
+    ++received_count_;
   }
-  const std::string_view request(buffer_.data(), size);
+  if (received.has_ended) fuse_session_exit(session_);
+  RunQueueWaiters();
+  return received.requests.size();
+}
+
+void KernelChannel::HandleRequest(const Buffer& bytes) {
+  const std::string_view request = bytes.view();
   if (init_request_.empty()) init_request_ = request;
   if (const auto replies = self_test_file_.HandleRequest(request)) {
     for (const std::string& reply : *replies) std::ignore = write(GetDevice(), reply.data(), reply.size());
   } else if (!interceptor_(request) && gate_.AdmitRequest(request, IsAgentWaiting())) {
-    ProcessRequest(size);
+    ProcessRequest(bytes);
   }
-  ++received_count_;
-  RunQueueWaiters();
-  return true;
 }
 
 void KernelChannel::WaitForQueuedRequests(Task done) {
@@ -73,7 +84,7 @@ void KernelChannel::WaitForQueuedWriteBacks(Task done) {
 void KernelChannel::RunQueueWaiters() {
   if (queue_waiters_.empty() && write_back_waiters_.empty()) return;
   pollfd device{GetDevice(), POLLIN};
-  const bool is_queue_empty = poll(&device, 1, 0) == 0;
+  const bool is_queue_empty = unhandled_count_ == 0 && poll(&device, 1, 0) == 0;
   const auto run_waiters = [&](std::deque<std::pair<uint64_t, Task>>& waiters) {
     while (!waiters.empty() &&
            (is_queue_empty || received_count_ - waiters.front().first >= kMaxQueuedRequestCount)) {
@@ -85,22 +96,29 @@ void KernelChannel::RunQueueWaiters() {
   if (gate_.held_requests().empty()) run_waiters(queue_waiters_);
 }
 
-void KernelChannel::ProcessRequest(size_t size) {
-  const Buffer retained = buffer_;  // The handler may call RetainBytes.
-  inode_locks_.RecordRequest({retained.data(), size});
-  const fuse_buf request{.size = size, .mem = retained.data()};
-  fuse_session_process_buf(session_, &request);
+void KernelChannel::ProcessRequest(const Buffer& request) {
+  current_request_ = request;
+  inode_locks_.RecordRequest(request.view());
+  const fuse_buf buffer{.size = request.size(), .mem = request.data()};
+  fuse_session_process_buf(session_, &buffer);
+  current_request_ = {};
 }
 
-void KernelChannel::ProcessStoredRequest(std::string_view request) {
-  if (buffer_.empty()) buffer_ = Buffer::Allocate(kMaxRequestSize);
-  ProcessRequest(request.copy(buffer_.data(), buffer_.size()));
+Buffer KernelChannel::RetainBytes(std::string_view bytes) const {
+  return current_request_.Slice(bytes.data() - current_request_.data(), bytes.size());
 }
 
-Buffer KernelChannel::RetainBytes(std::string_view bytes) {
-  if (bytes.size() < kMinRetainedSize) return Buffer::CopyFrom(bytes);
-  const Buffer request = std::exchange(buffer_, {});
-  return request.Slice(bytes.data() - request.data(), bytes.size());
+// A restart follows once a closed gate has seen all replies. A lone caller would only wait for the wake-up.
+void KernelChannel::ReplyUnordered(fuse_req_t request, const Buffer& data) {
+  if (data.size() >= kMinBackgroundReplySize && !gate_.IsClosed() && HasOtherCallers())
+    unordered_data_ = data;
+  fuse_reply_buf(request, data.data(), data.size());
+  unordered_data_ = {};
+}
+
+bool KernelChannel::HasOtherCallers() const {
+  pollfd device{GetDevice(), POLLIN};
+  return gate_.GetRunningCount() > 1 || !reply_writer_.IsIdle() || poll(&device, 1, 0) != 0;
 }
 
 ssize_t KernelChannel::WriteReply(iovec* parts, int part_count) {
@@ -117,7 +135,9 @@ ssize_t KernelChannel::WriteReply(iovec* parts, int part_count) {
   inode_locks_.RecordReply(
       header.unique, header.error,
       part_count < 2 ? "" : std::string_view(static_cast<const char*>(parts[1].iov_base), parts[1].iov_len));
-  return writev(GetDevice(), parts, part_count);
+  if (unordered_data_.empty()) return writev(GetDevice(), parts, part_count);
+  reply_writer_.StartReply(GetDevice(), header.unique, std::exchange(unordered_data_, {}));
+  return header.len;
 }
 
 void KernelChannel::SendRawReply(uint64_t unique, std::string_view body) const {
@@ -128,6 +148,7 @@ void KernelChannel::SendRawReply(uint64_t unique, std::string_view body) const {
 }
 
 void KernelChannel::FailPendingRequests() const {
+  reply_writer_.WaitUntilWritten();
   for (const uint64_t unique : gate_.ListPendingRequests()) {
     const fuse_out_header reply{sizeof(fuse_out_header), -ENOTCONN, unique};
     std::ignore = write(GetDevice(), &reply, sizeof(reply));
@@ -135,7 +156,8 @@ void KernelChannel::FailPendingRequests() const {
 }
 
 void KernelChannel::CloseGate() {
-  for (const std::string& interrupt : gate_.Close()) ProcessStoredRequest(interrupt);
+  reply_writer_.WaitUntilWritten();
+  for (const std::string& interrupt : gate_.Close()) ProcessRequest(Buffer::CopyFrom(interrupt));
 }
 
 void KernelChannel::OpenGate() {
@@ -145,7 +167,7 @@ void KernelChannel::OpenGate() {
 
 void KernelChannel::ProcessHeldRequests() {
   for (const std::string& request : gate_.ReadmitHeldRequests(IsAgentWaiting()))
-    ProcessStoredRequest(request);
+    ProcessRequest(Buffer::CopyFrom(request));
   RunQueueWaiters();
 }
 

@@ -10,7 +10,9 @@
 #include "fuse/inode_lock_tracker.h"
 #include "fuse/kernel_agent.h"
 #include "fuse/large_requests.h"
+#include "fuse/reply_writer.h"
 #include "fuse/request_gate.h"
+#include "fuse/request_reader.h"
 
 namespace fairfs {
 
@@ -19,8 +21,7 @@ class KernelChannel {
   // Returns true if it has taken over the request, whose reply it then sends with SendRawReply.
   using Interceptor = std::function<bool(std::string_view request)>;
 
-  KernelChannel(Executor& executor, const KernelAgent& agent, InodeLockTracker& inode_locks)
-      : executor_(executor), agent_(agent), inode_locks_(inode_locks) {}
+  KernelChannel(Executor& executor, const KernelAgent& agent, InodeLockTracker& inode_locks);
 
   // `session` must write its replies with WriteReply.
   void Attach(fuse_session* session, Interceptor interceptor);
@@ -29,14 +30,19 @@ class KernelChannel {
   int GetDevice() const { return fuse_session_fd(session_); }
   const std::string& init_request() const { return init_request_; }
 
-  // Returns false if no request is waiting, and then ends the session if the file system has been unmounted.
-  bool ReceiveRequest();
+  // Returns the number of requests, which is zero only if none is waiting. Ends the session if the file
+  // system has been unmounted.
+  size_t ReceiveRequests();
+
   // Runs `done` once the requests that the kernel has queued so far have been passed to their handlers.
   void WaitForQueuedRequests(Task done);
   // The same for its write-backs and page reads, which then pass a closed gate.
   void WaitForQueuedWriteBacks(Task done);
   // Returns `bytes`, which are part of the current request, in a buffer that outlives it.
-  Buffer RetainBytes(std::string_view bytes);
+  Buffer RetainBytes(std::string_view bytes) const;
+  // Answers a direct read, possibly from another thread, so that later replies and notifications may precede
+  // it. The caller's buffer must therefore not be a cached page of this mount.
+  void ReplyUnordered(fuse_req_t request, const Buffer& data);
   ssize_t WriteReply(iovec* parts, int part_count);
   void SendRawReply(uint64_t unique, std::string_view body) const;
   // Replies ENOTCONN to the running and the held requests. The kernel refuses their later replies.
@@ -51,11 +57,11 @@ class KernelChannel {
   void ProcessHeldRequests();
 
  private:
-  // The request is in the first `size` bytes of `buffer_`.
-  void ProcessRequest(size_t size);
+  void HandleRequest(const Buffer& request);
+  void ProcessRequest(const Buffer& request);
+  bool HasOtherCallers() const;
   void RunQueueWaiters();
   bool IsAgentWaiting() const { return agent_.IsWaiting() || !write_back_waiters_.empty(); }
-  void ProcessStoredRequest(std::string_view request);
 
   Executor& executor_;
   const KernelAgent& agent_;
@@ -67,7 +73,11 @@ class KernelChannel {
   uint64_t received_count_ = 0;
   std::deque<std::pair<uint64_t, Task>> queue_waiters_;  // With `received_count_` at the start of each wait.
   std::deque<std::pair<uint64_t, Task>> write_back_waiters_;
-  Buffer buffer_;  // That of libfuse 3.14 has room for only 1 MiB.
+  RequestReader reader_;        // The buffer of libfuse 3.14 has room for only 1 MiB.
+  size_t unhandled_count_ = 0;  // Of the requests that have been read.
+  Buffer current_request_;
+  ReplyWriter reply_writer_;
+  Buffer unordered_data_;  // Of the reply that libfuse is about to write.
   std::string init_request_;
   bool is_resumed_ = false;
   bool is_initialized_ = false;  // libfuse has answered FUSE_INIT.

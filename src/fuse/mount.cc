@@ -36,8 +36,8 @@ constexpr unsigned kMaxBackgroundRequestCount = UINT16_MAX;
 // A program that makes one call after another sends its next request within this time. Waking the loop for
 // each would take longer than most requests do (journal/everyday-speed.md).
 constexpr Duration kRequestPollTime = 250us;
-constexpr int kMaxSymlinkCount = 40;  // As in the kernel.
-constexpr int kRequestsPerTurn = 16;  // Then replies and timers get their turn.
+constexpr int kMaxSymlinkCount = 40;     // As in the kernel.
+constexpr size_t kRequestsPerTurn = 16;  // Then replies and timers get their turn.
 
 fuse_lowlevel_ops BuildOperations() {
   fuse_lowlevel_ops operations{};
@@ -272,8 +272,11 @@ Result<void> RunMount(MountOptions options, std::unique_ptr<SavedMount> saved, T
   loop->WatchDescriptor(fuse_session_fd(session), [&] {
     // The device stays readable after an unmount, and FlushBufferedWrites may run the loop for long.
     if (!is_serving) return std::this_thread::sleep_for(1ms);
-    for (int count = 0; count < kRequestsPerTurn && state.channel.ReceiveRequest(); ++count) {
-      ++state.kernel_request_count;
+    for (size_t count = 0; count < kRequestsPerTurn;) {
+      const size_t received_count = state.channel.ReceiveRequests();
+      if (received_count == 0) break;
+      count += received_count;
+      state.kernel_request_count += received_count;
     }
     request_time = loop->GetTime();
     if (fuse_session_exited(session) != 0) loop->Stop();

@@ -259,6 +259,13 @@ std::optional<TimePoint> OpenFileTable::CheckForDroppedBuffer(uint32_t thread_id
   return previous_time;
 }
 
+bool OpenFileTable::HasMappedPages() const {
+  return context_.has_mapped_pages && std::ranges::any_of(files_, [](const auto& entry) {
+           KernelFile& kernel = *entry.second.kernel;
+           return !kernel.pages().IsEmpty() && kernel.FindMappableHandle();
+         });
+}
+
 void OpenFileTable::RecordPageRead(size_t byte_count) {
   if ((unchecked_page_bytes_ += byte_count) < kPageCheckIntervalBytes || files_.empty()) return;
   unchecked_page_bytes_ = 0;

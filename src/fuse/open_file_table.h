@@ -80,6 +80,8 @@ class OpenFileTable final : public LeaseCache {
   // For each reply to a direct read. The thread can have pinned its buffer at any time after its previous
   // read. Returns that time if pages of a writable mapping may have been dropped since.
   std::optional<TimePoint> CheckForDroppedBuffer(uint32_t thread_id);
+  // Whether the kernel may have a page of a writable mapping.
+  bool HasMappedPages() const;
 
   // `reported_size` was in the reply that preceded the open. The open may be answered once `done` has run.
   void AddHandle(std::shared_ptr<MountHandle> handle, const FileAttributes& attributes, uint64_t grant_number,

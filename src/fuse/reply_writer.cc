@@ -1,0 +1,26 @@
+#include "fuse/reply_writer.h"
+
+#include <linux/fuse.h>
+#include <sys/uio.h>
+
+#include <array>
+
+namespace fairfs {
+
+void ReplyWriter::StartReply(int device, uint64_t unique, Buffer data) {
+  ++pending_count_;
+  threads_.Post([this, device, unique, data = std::move(data)] {
+    fuse_out_header header{.len = static_cast<uint32_t>(sizeof(fuse_out_header) + data.size()),
+                           .unique = unique};
+    const std::array<iovec, 2> parts{{{&header, sizeof(header)}, {data.data(), data.size()}}};
+    // It fails only if the kernel has ended the request.
+    std::ignore = writev(device, parts.data(), parts.size());
+    if (--pending_count_ == 0) pending_count_.notify_all();
+  });
+}
+
+void ReplyWriter::WaitUntilWritten() const {
+  for (uint32_t count = pending_count_; count != 0; count = pending_count_) pending_count_.wait(count);
+}
+
+}  // namespace fairfs
