@@ -47,6 +47,10 @@ struct SharedFile {
   std::deque<Task> append_queue;                           // Starts each waiting append.
   std::map<std::pair<LockKind, uint64_t>, std::weak_ptr<LockQueue>> lock_queues;  // By kind and owner.
   uint64_t lock_change_count = 0;
+  uint64_t written_end = 0;  // Of the pieces that this client has sent.
+  // `written_end` at the last write that held no lock or met data. A write under a lock expects data below
+  // it.
+  uint64_t expected_data_end = 0;
   bool is_appending = false;
   uint32_t handle_count = 0;
 };

@@ -553,13 +553,20 @@ class WriteTransfer final : public Transfer {
     if (piece.IsRetryIn(request.target.object.group)) {
       request.target.known_base = piece.written_base;
       request.target.layout_version = piece.written_layout_version;
-    } else if (ReplacesCachedData() || is_under_lock_ || piece.replaces_tail) {
+    } else if (ReplacesCachedData() || (is_under_lock_ && !ExpectsEmptyRange(piece)) || piece.replaces_tail) {
       return QueryVersionLimit(piece, std::move(request));
     } else if (condition_ && !condition_->may_replace_any_data && HasBaseData(piece) &&
                (piece.write.sequence == 0 || piece.generation == piece.written_generation)) {
       return ConfirmBaseConflict(piece, request);
     }
     SendWrite(piece, std::move(request));
+  }
+
+  // Such a write keeps the lowest version limit, which needs no query and is refused only if its range has
+  // data.
+  bool ExpectsEmptyRange(const Piece& piece) const {
+    return !condition_ && piece.retry_count == 0 && piece.write.sequence == 0 &&
+           piece.offset >= std::max(piece.settled_size, access().file->expected_data_end);
   }
 
   // An object does not know which bytes of an evicted range have data.
@@ -647,6 +654,9 @@ class WriteTransfer final : public Transfer {
     piece.written_generation = piece.generation;
     piece.written_base = request.target.known_base;
     piece.written_layout_version = request.target.layout_version;
+    SharedFile& file = *access().file;
+    file.written_end = std::max(file.written_end, piece.GetEnd());
+    if (!is_under_lock_) file.expected_data_end = file.written_end;
     request.kind = RequestKind::kWrite;
     request.write = piece.write;
     request.ignores_lost_locks = append_part_ && append_part_->is_reserved;
@@ -693,6 +703,7 @@ class WriteTransfer final : public Transfer {
     if (append_part_ && append_part_->is_repeated) return EndPiece(piece);
     piece.replaces_tail = head_first_ && head_first_->is_head_written && head_first_->may_replace_tail;
     if (!is_under_lock_ && !piece.replaces_tail) return FailPiece(piece, std::move(error));
+    access().file->expected_data_end = access().file->written_end;
     const Duration delay = ComputeBackoff(context().executor, piece.retry_count++);
     context().executor.ScheduleAfter(delay, [this, self = shared_from_this(), piece] { RetryPiece(piece); });
   }

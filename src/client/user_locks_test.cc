@@ -112,6 +112,34 @@ TEST_F(UserLocksTest, DelayedWriteOfAnotherFileDoesNotReplaceTheNextHoldersData)
   EXPECT_EQ(Read(*other_data_file, 0, 9), "new");
 }
 
+TEST_F(UserLocksTest, DelayedWriteOfNewDataDoesNotReplaceTheNextHoldersData) {
+  DelayRequest(WriteRequest::kType);
+  data_file->Write(3, std::string_view("bad"), {},
+                   [&](Result<void> result) { change_result = std::move(result); });
+  executor.RunFor(500ms);
+  ExpireFirstSession();
+  ASSERT_OK(SetLock(*other_lock_file, kExclusiveLock));
+  ASSERT_OK(Write(*other_data_file, 4, "N"));
+  DeliverDelayedRequest();
+  EXPECT_FALSE(WaitForChange());
+  EXPECT_EQ(Read(*other_data_file, 0, 9), std::string("old\0N", 5));
+}
+
+TEST_F(UserLocksTest, NewDataTakesOneRequestAndOnlyTheFirstOverwriteIsSentTwice) {
+  std::map<MessageType, int> counts;
+  first.transport.interceptor = [&](const Address&, const Message& message, Callback<Message>&) {
+    ++counts[message.type];
+    return false;
+  };
+  for (const uint64_t offset : {5, 3, 4}) ASSERT_OK(Write(*data_file, offset, "a"));
+  EXPECT_EQ(counts[DataEndRequest::kType], 0);
+  EXPECT_EQ(std::exchange(counts[WriteRequest::kType], 0), 3);
+  for (const uint64_t offset : {3, 4, 5}) ASSERT_OK(Write(*data_file, offset, "b"));
+  EXPECT_EQ(counts[WriteRequest::kType], 4);
+  first.transport.interceptor = nullptr;
+  EXPECT_EQ(Read(*other_data_file, 0, 9), "oldbbb");
+}
+
 TEST_F(UserLocksTest, WriteThatTheNextHolderMayHaveMissedIsNotAcknowledged) {
   std::optional<Task> deliver_reply;
   first.transport.interceptor = [&](const Address&, const Message& message, Callback<Message>& done) {
