@@ -109,7 +109,7 @@ Result<CodeTableId> ChooseCodeTable(const ClusterMap& map, const Inode& inode) {
   return *info->code_table;
 }
 
-Result<BaseId> Execute(Operation& operation, const BeginAttemptRequest& request) {
+Result<BaseRecord> Execute(Operation& operation, const BeginAttemptRequest& request) {
   FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation));
   Transaction& transaction = operation.transaction;
   if (!operation.auditor.MayBeginAttempts())
@@ -155,7 +155,7 @@ Result<BaseId> Execute(Operation& operation, const BeginAttemptRequest& request)
   }
   operation.cluster.MarkCodeTableUsed(base.sets.table);
   StoreAttempt(transaction, attempt);
-  return base.id;
+  return base;
 }
 
 Result<EmptyReply> Execute(Operation& operation, const CommitAttemptRequest& request) {

@@ -47,7 +47,7 @@ class MigrationTable {
 };
 
 // attempt_operations.cc
-Result<BaseId> Execute(Operation& operation, const BeginAttemptRequest& request);
+Result<BaseRecord> Execute(Operation& operation, const BeginAttemptRequest& request);
 Result<EmptyReply> Execute(Operation& operation, const CommitAttemptRequest& request);
 Result<MigratableSegments> Execute(Operation& operation, const ListMigratableSegmentsRequest& request);
 // Returns kUnsupported if the cluster has no erasure code, or the file's policy keeps it in replica groups.

@@ -118,9 +118,10 @@ Coroutine SegmentMigration::MigrateRange(RangeSnapshot snapshot, Callback<void> 
       .attempt = *attempt,
       .listed_bases = ListOverlappingBases(segment_.layout.bases, attempt->base.range),
       .layout_generation = segment_.layout.generation};
-  const Result<BaseId> id = co_await context_.AwaitLeader(begin);
-  if (!id) co_return done(ForwardError(id));
-  attempt_ = attempt->base.id = *id;
+  const Result<BaseRecord> logged = co_await context_.AwaitLeader(begin);
+  if (!logged) co_return done(ForwardError(logged));
+  attempt->base = *logged;
+  attempt_ = logged->id;
   BaseWriter writer(context_, *reader_, *attempt, std::move(disks), ChooseStream(attempt->base),
                     encoded_bytes_);
   Result<std::vector<uint64_t>> incarnations = co_await AwaitCallback<std::vector<uint64_t>>(

@@ -56,10 +56,10 @@ struct RenewClaimRequest {
   BaseId attempt;  // That the worker is writing, or zero.
 };
 
-// Logs `attempt` under a new id, which is the reply, and aborts those that overlap it. Fails with kWouldBlock
-// if the file's generation, the layout or the overlapping bases have changed.
+// Logs `attempt` under a new id, returns its base as logged, and aborts those that overlap it. Fails with
+// kWouldBlock if the file's generation, the layout or the overlapping bases have changed.
 struct BeginAttemptRequest {
-  FAIRFS_METADATA_REQUEST(702, BaseId, true, kOther);
+  FAIRFS_METADATA_REQUEST(702, BaseRecord, true, kOther);
 
   RequestContext context;
   AttemptRecord attempt;

@@ -90,8 +90,8 @@ void ChunkReadAhead::AdvanceRun(const JobState& job, uint64_t end_address) {
 std::optional<uint64_t> ChunkReadAhead::ContinueRun(JobHints& hints, uint64_t max_read_length) {
   if (!hints.run) return std::nullopt;
   Run& run = *hints.run;
-  for (uint64_t offset = AlignDown(run.offset, kPieceLength); offset <= run.offset + kPieceLength;
-       offset += kPieceLength) {
+  const uint64_t piece_offset = AlignDown(run.offset, kPieceLength);
+  for (const uint64_t offset : {piece_offset, piece_offset + kPieceLength}) {
     const auto entry = hints.pieces.find({run.object, offset});
     if (entry != hints.pieces.end() && entry->second.fetched_end < entry->second.range.end &&
         HasRoom(hints, kPieceLength, run.is_demanded))

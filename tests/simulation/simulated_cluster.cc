@@ -268,7 +268,8 @@ Result<void> SimulatedCluster::CheckGroupsAreActive(const ClusterMap& map) {
   for (const GroupInfo& group : map.groups) {
     const DiskId primary = group.members.front().disk;
     FAIRFS_RETURN_IF_ERROR(
-        CallServer(map.FindDisk(primary)->address, DataEndRequest{{{group.id}, primary, group.epoch}}));
+        CallServer(map.FindDisk(primary)->address,
+                   DataEndRequest{{{group.id}, primary, group.epoch, map.GetIdentity().restore_stamp}}));
   }
   return {};
 }

@@ -1,0 +1,328 @@
+// Conditional writes and sizes on migrated data, and the loss of both disks of its former group.
+#include <gtest/gtest-spi.h>
+
+#include "common/coroutine.h"
+#include "replication/group_recovery.h"
+#include "simulation/fault_schedule.h"
+#include "simulation/migrated_file_fixture.h"
+
+namespace fairfs {
+namespace {
+
+class MigratedWriteTest : public MigratedFileFixture {
+ protected:
+  Result<void> WriteIfEmpty(const File& file, uint64_t offset, const std::string& data) {
+    const WriteExtent extent{offset, data};
+    return Wait<void>([&](auto done) {
+      file->WriteBack({&extent, 1}, WriteCondition(), {}, std::move(done));
+    });
+  }
+};
+
+TEST_F(MigratedWriteTest, WriteThatNeedsAHoleSeesTheDataAndTheHolesOfTheBase) {
+  StartCluster();
+  const File stale = Open(AddUser());
+  const File writer = Open(AddUser());
+  ASSERT_OK(Write(writer, 0, "head"));
+  ASSERT_OK(Write(writer, 100, std::string(10, '\0')));
+  Migrate();
+  ASSERT_EQ(CountReplicatedBytes(), 0);
+  EXPECT_ERROR(WriteIfEmpty(stale, 2, "xxxx"), ErrorCode::kAlreadyExists);
+  EXPECT_ERROR(WriteIfEmpty(stale, 105, "xxxxxxxxxx"), ErrorCode::kAlreadyExists);
+  EXPECT_OK(WriteIfEmpty(stale, 4, "hole"));
+  ExpectContents(writer, "headhole" + std::string(102, '\0'));
+  // The cached base has data there, but the file no longer does.
+  Truncate(writer, 2);
+  EXPECT_OK(WriteIfEmpty(stale, 2, "llo"));
+  ExpectContents(writer, "hello");
+}
+
+TEST_F(MigratedWriteTest, FencedWritesSurviveAMigrationAfterTheirVersionQuery) {
+  for (const bool is_locked : {true, false}) {
+    StartCluster();
+    const File file = Open(AddUser());
+    ASSERT_OK(Write(file, 0, "old data"));
+    std::optional<WriteCondition> condition = WriteCondition{[] { return true; }};
+    if (is_locked) {
+      condition.reset();
+      ASSERT_OK(Wait<void>(
+          [&](auto done) { file->SetLock({.mode = LockMode::kExclusive}, true, {}, std::move(done)); }));
+    }
+    dropped_type_ = WriteRequest::kType;
+    const std::string data = "new";
+    const WriteExtent extent{0, data};
+    EXPECT_OK(Wait<void>([&](auto done) {
+      file->WriteBack({&extent, 1}, condition, {}, std::move(done));
+      RunFor(100ms);
+      Migrate();
+      dropped_type_.reset();
+    }));
+    ExpectContents(file, "new data");
+  }
+}
+
+TEST_F(MigratedWriteTest, DelayedWriteOfAnOldCacheDoesNotReplaceMigratedData) {
+  StartCluster();
+  const File file = Open(AddUser());
+  const std::string late_host = "user0";
+  bool is_cache_current = true;
+  cluster_->network().AddDeliveryFilter([&](const Envelope& envelope, Delivery& delivery) {
+    delivery.is_dropped |=
+        is_cache_current && envelope.type == WriteRequest::kType && envelope.source == late_host;
+  });
+  const std::string data = "old";
+  const WriteExtent extent{0, data};
+  EXPECT_ERROR(
+      Wait<void>([&](auto done) {
+        file->WriteBack({&extent, 1}, WriteCondition{[&] { return is_cache_current; }}, {}, std::move(done));
+        RunFor(100ms);
+        const File other = Open(AddUser());
+        EXPECT_OK(Write(other, 0, "new"));
+        Migrate();
+        is_cache_current = false;
+      }),
+      ErrorCode::kAlreadyExists);
+  ExpectContents(file, "new");
+}
+
+TEST_F(MigratedWriteTest, SizeOfAnOpenFileFollowsEvictionsAndTruncations) {
+  StartCluster();
+  const File writer = Open(AddUser());
+  const File reader = Open(AddUser(), /*is_writable=*/false);
+  std::string data = MakeData(2 * kMiB + 123, 1);
+  ASSERT_OK(Write(writer, 0, data));
+  Migrate();
+  EXPECT_EQ(GetSize(reader), data.size());
+  data.resize(kMiB + 7);
+  Truncate(writer, data.size());
+  EXPECT_EQ(GetSize(reader), data.size());
+  EXPECT_EQ(Wait<uint64_t>([&](auto done) {
+              writer->Append(std::string_view("tail"), {}, std::move(done));
+            }).value(),
+            data.size());
+  data += "tail";
+  data.resize(data.size() + 10);
+  ASSERT_OK(Wait<FileAttributes>(
+      [&](auto done) { writer->Truncate(data.size(), /*grow_only=*/true, {}, std::move(done)); }));
+  Migrate();
+  ExpectContents(reader, data);
+}
+
+// OTHER240, expected to fail.
+TEST_F(MigratedWriteTest, KnownIssueEmptiedObjectsNeverExpire) {
+  StartCluster();
+  PutFile("data");
+  Migrate();
+  RunFor(5min);
+  const ClusterMap map = cluster_->WaitUntilSettled().value().map;
+  size_t object_count = 0;
+  for (const GroupInfo& group : map.groups)
+    object_count += cluster_->ListObjects(map, group, group.members.front().disk).value().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(object_count, 0), "object_count");
+}
+
+// Appenders and workers run beside the faults.
+class AppendRun {
+ public:
+  Coroutine RunAppender(Executor& executor, FileHandle& file,
+                        std::function<std::string(uint64_t)> make_record) {
+    for (++actor_count; !is_stopping;) {
+      co_await Sleep(executor, 800ms);
+      const std::string record = make_record(1 + executor.GenerateRandom() %
+                                                     (executor.GenerateRandom() % 8 == 0 ? 100 * kKiB : 500));
+      const Result<uint64_t> offset =
+          co_await AwaitCallback<uint64_t>([&](auto resume) { file.Append(record, {}, std::move(resume)); });
+      // Only the expiry of a session interrupts an append.
+      EXPECT_TRUE(offset || offset.error().code == ErrorCode::kOutcomeUnknown) << offset.error().message;
+      has_unknown_outcome |= !offset;
+      if (offset) EXPECT_TRUE(records.emplace(*offset, record).second);
+    }
+    --actor_count;
+  }
+
+  Coroutine RunMigrations(Executor& executor, Transport& transport, Address address, Capability capability) {
+    for (++actor_count; !is_stopping;) {
+      co_await Sleep(executor, 300ms);
+      const MigrateSegmentRequest request{
+          {capability.file, static_cast<uint32_t>(executor.GenerateRandom() % 2)},
+          executor.GenerateRandom(),
+          capability};
+      const Result<MigrateSegmentReply> reply = co_await AwaitCallback<MigrateSegmentReply>(
+          [&](auto resume) { SendRequest(transport, address, request, 2s, std::move(resume)); });
+      migration_count += reply && reply->encoded_bytes != 0;
+    }
+    --actor_count;
+  }
+
+  std::map<uint64_t, std::string> records;  // By offset.
+  bool has_unknown_outcome = false;
+  bool is_stopping = false;
+  uint32_t actor_count = 0;
+  uint64_t migration_count = 0;
+
+ private:
+  struct SleepStart {
+    Executor* executor;
+    Duration duration;
+
+    void operator()(Callback<void> resume) const {
+      executor->ScheduleAfter(duration, [resume = std::move(resume)]() mutable { resume({}); });
+    }
+  };
+
+  static CallbackAwaiter<void, SleepStart> Sleep(Executor& executor, Duration longest) {
+    return AwaitCallback<void>(SleepStart{&executor, Duration(executor.GenerateRandom() % longest.count())});
+  }
+};
+
+TEST_F(MigratedWriteTest, AppendsUnderConstantMigrationAndFaultsKeepEachRecordOnce) {
+  constexpr std::array kFaults = {FaultKind::kKill, FaultKind::kPowerLoss, FaultKind::kPause,
+                                  FaultKind::kNetworkNoise, FaultKind::kLostMessageType};
+  const char* seed_count = std::getenv("FAIRFS_EVICTION_SEED_COUNT");
+  uint64_t migration_count = 0;
+  for (uint64_t seed = 1; seed <= (seed_count == nullptr ? 10 : std::stoull(seed_count)) && !HasFailure();
+       ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    StartCluster(seed);
+    AppendRun run;
+    run.records[0] = MakeData(seed % 2 == 0 ? 1 : kMiB - 5000, 0);
+    PutFile(run.records[0]);
+    const Capability capability = ListSegments("file").value().capability;
+    uint64_t record_count = 0;
+    for (uint32_t index = 0; index < 2; ++index) {
+      User& user = AddUser();
+      run.RunAppender(user.executor, *Open(user),
+                      [&](uint64_t length) { return MakeData(length, ++record_count); });
+      run.RunMigrations(user.executor, *user.transport, cluster_->storage_hosts()[index].GetAddress(),
+                        capability);
+    }
+    FaultSchedule faults(*cluster_);
+    faults.RestrictTo(kFaults[seed % kFaults.size()]);
+    for (int round = 0; round < 2; ++round) EXPECT_OK(faults.RunRound());
+    RunFor(3s);
+    run.is_stopping = true;
+    EXPECT_TRUE(cluster_->scheduler().RunUntil([&] { return run.actor_count == 0; }, 2min));
+    const std::string contents = Read(Open(AddUser(), /*is_writable=*/false), 0, 16 * kMiB).value();
+    uint64_t total_length = 0;
+    for (const auto& [offset, record] : run.records) {
+      EXPECT_TRUE(offset <= contents.size() && contents.substr(offset, record.size()) == record)
+          << "offset " << offset;
+      total_length += record.size();
+    }
+    if (!run.has_unknown_outcome) EXPECT_EQ(contents.size(), total_length);
+    migration_count += run.migration_count;
+    users_.clear();
+    cluster_.reset();  // Its network refers to `faults`.
+  }
+  EXPECT_GT(migration_count, 30);
+}
+
+class LostGroupTest : public MigratedFileFixture {
+ protected:
+  void SetUp() override {
+    StartCluster();
+    cluster_->network().InterceptOutgoing([this](const InterceptedCall& call) {
+      if (call.request.type != WriteRequest::kType) return;
+      const WriteRequest request = Decode<WriteRequest>(call.request.body).value();
+      groups_[AlignDown(request.offset, kMiB)] = request.target.object.group;
+    });
+    PutFile(data_);
+  }
+
+  // Both servers of the group of the unit at `offset` return with blank disks.
+  void DestroyGroup(uint64_t offset) {
+    const ClusterMap map = cluster_->WaitUntilSettled().value().map;
+    for (const GroupMember& member : map.groups[groups_.at(offset).value].members) {
+      StorageHost& host = cluster_->storage_hosts()[map.disks[member.disk.value].server.value];
+      host.CutPower();
+      for (SimulatedDisk& disk : host.disks()) disk.Wipe();
+      host.Start();
+    }
+  }
+
+  void AcceptLoss() {
+    RunFor(5s);
+    const ClusterMap map = cluster_->GetStatus().value().map;
+    for (const GroupInfo& group : map.groups) {
+      if (IsWaiting(map.disks, group)) EXPECT_OK(cluster_->AcceptLoss(map, group.id));
+    }
+    RunFor(10s);
+  }
+
+  std::string data_ = MakeData(6 * kMiB + 1000, 1);
+  std::map<uint64_t, GroupId> groups_;  // By offset.
+};
+
+TEST_F(LostGroupTest, MigratedDataIsReadableAtOnceWithAnyCachedLayout) {
+  const File stale = Open(AddUser(), /*is_writable=*/false);
+  const File idle_writer = Open(AddUser());
+  Migrate();
+  const File current = Open(AddUser(), /*is_writable=*/false);
+  DestroyGroup(0);
+  for (const File& file : {stale, idle_writer, current, Open(AddUser(), /*is_writable=*/false)})
+    EXPECT_TRUE(Read(file, 0, data_.size(), 5s).value() == data_);
+}
+
+TEST_F(LostGroupTest, FileIsWritableAndOldLayoutsAreRefusedAfterTheLossIsAccepted) {
+  const File stale_reader = Open(AddUser(), /*is_writable=*/false);
+  const File stale_writer = Open(AddUser());
+  Migrate();
+  DestroyGroup(2 * kMiB);
+  RunFor(5s);
+  // A write to another group of the segment leaves the lost one's units retired.
+  const ClusterMap map = cluster_->GetStatus().value().map;
+  const auto other = std::ranges::find_if(groups_, [&](const auto& entry) {
+    return entry.first != 0 && !IsWaiting(map.disks, map.groups[entry.second.value]);
+  });
+  ASSERT_NE(other, groups_.end());
+  const File writer = Open(AddUser());
+  ASSERT_OK(Write(writer, other->first, "before"));
+  data_.replace(other->first, 6, "before");
+  EXPECT_TRUE(Read(writer, 0, data_.size()).value() == data_);
+  AcceptLoss();
+  ExpectContents(stale_reader, data_);
+  ASSERT_OK(Write(stale_writer, 2 * kMiB + 10, "after"));
+  data_.replace(2 * kMiB + 10, 5, "after");
+  ExpectContents(stale_reader, data_);
+  Migrate();
+  EXPECT_EQ(CountReplicatedBytes(), 0);
+  ExpectContents(writer, data_);
+}
+
+TEST_F(LostGroupTest, LostWriteGivesAnErrorAndNeverTheBytesOfTheBase) {
+  Migrate();
+  const File reader = Open(AddUser(), /*is_writable=*/false);
+  const File writer = Open(AddUser());
+  ASSERT_OK(Write(writer, 4 * kMiB, "lost"));
+  Close(writer);
+  DestroyGroup(4 * kMiB);
+  EXPECT_FALSE(Read(reader, 4 * kMiB, 4, 10s).has_value());
+  AcceptLoss();
+  EXPECT_ERROR(Read(reader, 4 * kMiB, 4), ErrorCode::kCorrupt);
+  EXPECT_TRUE(Read(reader, 0, 4 * kMiB).value() == data_.substr(0, 4 * kMiB));
+
+  // A new base must not adopt the old bytes either.
+  const File rewriter = Open(AddUser());
+  ASSERT_OK(Write(rewriter, 4 * kMiB + 4, "new"));
+  const Capability capability = ListSegments("file").value().capability;
+  for (uint64_t command_id = 1; command_id < 4; ++command_id) {
+    std::ignore = cluster_->CallServer(cluster_->storage_hosts()[0].GetAddress(),
+                                       MigrateSegmentRequest{{capability.file, 1}, command_id, capability});
+    RunFor(2s);
+  }
+  EXPECT_ERROR(Read(reader, 4 * kMiB, 4), ErrorCode::kCorrupt);
+  EXPECT_EQ(Read(reader, 4 * kMiB + 4, 3).value(), "new");
+}
+
+TEST_F(LostGroupTest, SizeOfAnOpenFileOutlivesItsObjects) {
+  const File writer = Open(AddUser());
+  const uint64_t offset = data_.size();
+  ASSERT_OK(Write(writer, offset, "unreported"));
+  Migrate();
+  DestroyGroup(6 * kMiB);
+  AcceptLoss();
+  ExpectContents(Open(AddUser(), /*is_writable=*/false), data_ + "unreported");
+}
+
+}  // namespace
+}  // namespace fairfs

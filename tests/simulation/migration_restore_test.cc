@@ -1,0 +1,192 @@
+// Restores of metadata backups from before, during and between migrations.
+#include "protocol/chunk_messages.h"
+#include "protocol/eviction_messages.h"
+#include "simulation/migrated_file_fixture.h"
+
+namespace fairfs {
+namespace {
+
+class MigrationRestoreTest : public MigratedFileFixture {
+ protected:
+  MemoryStoreImage BackUp() {
+    RunFor(6s);  // Flushes the store.
+    return cluster_->FindLeader()->image();
+  }
+
+  void Restore(const MemoryStoreImage& backup) {
+    users_.clear();
+    RunFor(3s);  // A restore assumes at most two epochs for each second since the last one.
+    ASSERT_OK(cluster_->RestoreMetadata(backup));
+    dropped_type_.reset();
+    ASSERT_OK(cluster_->WaitUntilSettled());
+  }
+
+  // The data must also outlast the audit's end and the collection that follows it.
+  void ExpectLastingContents(const std::string& expected) {
+    const File file = Open(AddUser(), /*is_writable=*/false);
+    ExpectContents(file, expected);
+    RunFor(3min);
+    ExpectContents(file, expected);
+  }
+
+  void Overwrite(uint64_t offset, uint64_t length, uint64_t seed) {
+    const File file = Open(AddUser());
+    const std::string part = MakeData(length, seed);
+    ASSERT_OK(Write(file, offset, part));
+    Close(file);
+    data_.resize(std::max<uint64_t>(data_.size(), offset + length));
+    data_.replace(offset, length, part);
+  }
+
+  // Starts a migration of segment 1, and returns when it can go no further without messages of `type`.
+  void MigrateUntil(MessageType type) {
+    dropped_type_ = type;
+    const Capability capability = ListSegments("file").value().capability;
+    std::ignore = cluster_->CallServer(
+        cluster_->storage_hosts()[0].GetAddress(),
+        MigrateSegmentRequest{{capability.file, 1}, cluster_->random().DrawBits(), capability});
+  }
+
+  std::string data_ = MakeData(4 * kMiB + 1000, 1);
+};
+
+TEST_F(MigrationRestoreTest, BackupFromBeforeTheMigrationGivesTheDataBackTwice) {
+  StartCluster();
+  PutFile(data_);
+  const MemoryStoreImage backup = BackUp();
+  Migrate();
+  ASSERT_EQ(CountReplicatedBytes(), 0);
+  Restore(backup);
+  ExpectLastingContents(data_);
+  Overwrite(2 * kMiB, 5000, 2);
+  Migrate();
+  Restore(backup);
+  ExpectLastingContents(data_);
+}
+
+TEST_F(MigrationRestoreTest, BackupLacksTheCodeTable) {
+  StartCluster();
+  PutFile(data_);
+  const MemoryStoreImage backup = BackUp();
+  ASSERT_OK(Wait<EmptyReply>([&](auto done) {
+    users_.front().core.CallMetadata(SetPoolCodeRequest{.pool = "capacity", .code = {3, 2}}, {},
+                                     std::move(done));
+  }));
+  RunFor(5s);
+  Migrate();
+  Restore(backup);
+  // The adopted base is retired, and its sets are right, so it survives any two servers.
+  const File file = Open(AddUser(), /*is_writable=*/false);
+  for (size_t first = 0; first < 6; ++first) {
+    for (const size_t index : {first, (first + 1 + first / 3) % 6})
+      cluster_->storage_hosts()[index].CutPower();
+    ExpectContents(file, data_);
+    for (StorageHost& host : cluster_->storage_hosts()) host.Start();
+    RunFor(5s);
+  }
+}
+
+TEST_F(MigrationRestoreTest, BaseOfTheBackupWasReplacedAndWrittenOver) {
+  StartCluster();
+  PutFile(data_);
+  Migrate();
+  const MemoryStoreImage backup = BackUp();
+  Overwrite(kMiB + 10, 2 * kMiB, 2);
+  Migrate();
+  Overwrite(3 * kMiB, 100, 3);
+  Overwrite(data_.size() + 500, 100, 4);
+  RunFor(10s);
+  Restore(backup);
+  ExpectLastingContents(data_);
+}
+
+TEST_F(MigrationRestoreTest, MigrationWasInterruptedAtEachStep) {
+  for (const MessageType type :
+       {SealChunkRequest::kType, CommitAttemptRequest::kType, EvictExtentsRequest::kType}) {
+    for (const bool is_backup_later : {false, true}) {
+      SCOPED_TRACE(fmt::format("type {}, is_backup_later = {}", type, is_backup_later));
+      StartCluster();
+      PutFile(data_);
+      Migrate();
+      Overwrite(2 * kMiB, kMiB, type);
+      MemoryStoreImage backup = BackUp();
+      MigrateUntil(type);
+      if (is_backup_later) {
+        backup = BackUp();
+        dropped_type_.reset();
+      }
+      RunFor(5s);
+      Restore(backup);
+      ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+      Migrate();
+      EXPECT_EQ(CountReplicatedBytes(), 0);
+      ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+    }
+  }
+}
+
+TEST_F(MigrationRestoreTest, TruncatedAndDeletedDataGivesAnErrorAndTheFileIsWritable) {
+  for (const bool is_deleted : {false, true}) {
+    for (const bool are_chunks_kept : {false, true}) {
+      SCOPED_TRACE(fmt::format("is_deleted = {}, are_chunks_kept = {}", is_deleted, are_chunks_kept));
+      StartCluster();
+      PutFile(data_);
+      MemoryStoreImage backup = BackUp();
+      Migrate();
+      if (are_chunks_kept) {
+        backup = BackUp();
+        dropped_type_ = DeleteChunksRequest::kType;
+      }
+      Overwrite(3 * kMiB, 100, 2);
+      if (is_deleted) {
+        ASSERT_OK(Wait<RemoveReply>([&](auto done) {
+          users_.front().core.CallMetadata(RemoveRequest{.path = {.path = "file"}}, {}, std::move(done));
+        }));
+      } else {
+        Truncate(Open(AddUser()), 2 * kMiB);
+      }
+      RunFor(10s);
+      Restore(backup);
+      const File file = Open(AddUser());
+      EXPECT_ERROR(Read(file, 3 * kMiB, 100), ErrorCode::kCorrupt);
+      if (!is_deleted) EXPECT_TRUE(Read(file, 0, 2 * kMiB).value() == data_.substr(0, 2 * kMiB));
+      EXPECT_EQ(Wait<uint64_t>([&](auto done) {
+                  file->Append(std::string_view("tail"), {}, std::move(done));
+                }).value(),
+                data_.size());
+      ASSERT_OK(Write(file, 0, data_));
+      ExpectContents(file, data_ + "tail");
+    }
+  }
+}
+
+TEST_F(MigrationRestoreTest, RandomChangesBetweenTheBackupAndTheRestore) {
+  const char* seed_count = std::getenv("FAIRFS_EVICTION_SEED_COUNT");
+  for (uint64_t seed = 1; seed <= (seed_count == nullptr ? 5 : std::stoull(seed_count)) && !HasFailure();
+       ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    StartCluster(seed);
+    Random& random = cluster_->random();
+    data_ = MakeData(kMiB + 1, seed);
+    PutFile(data_);
+    std::vector<MemoryStoreImage> backups{BackUp()};
+    for (int step = 0; step < 16; ++step) {
+      const uint64_t action = random.DrawBelow(8);
+      if (action < 3)
+        Overwrite(random.DrawBelow(4 * kMiB), random.DrawLogarithmic(1, kMiB), random.DrawBits());
+      if (action == 3 || action == 4) Migrate();
+      if (action == 5) {
+        MigrateUntil(random.DrawChance(0.5) ? CommitAttemptRequest::kType : EvictExtentsRequest::kType);
+        if (random.DrawChance(0.5)) Restore(backups[random.DrawBelow(backups.size())]);
+        dropped_type_.reset();
+      }
+      if (action == 6) backups.push_back(BackUp());
+      if (action == 7) Restore(backups[random.DrawBelow(backups.size())]);
+    }
+    Restore(backups[random.DrawBelow(backups.size())]);
+    ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+  }
+}
+
+}  // namespace
+}  // namespace fairfs
