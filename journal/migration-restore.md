@@ -25,4 +25,7 @@ counts as unchanged if its bases have the backup's. A file that migrates during 
 
 An adopted base does not know a later truncation. The size therefore covers its data, and the truncated part gives `EIO` like any other. Otherwise an append would find data past the end for ever.
 
+**Wrong at first:** the worker described its chunks with its own copy of the attempt, which lacked the map version and the time that the leader adds. Every adopted base then counted as
+distrusted. The reply to `BeginAttemptRequest` is now the logged base.
+
 The leader holds 24 bytes for each chunk that was written since the backup, and 8 for each other base. Neither that nor the time of the listing has been measured at scale.
