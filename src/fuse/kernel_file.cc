@@ -499,7 +499,10 @@ FileAttributes KernelFile::AdjustAttributes(uint32_t thread_id, FileAttributes a
                                             bool is_truncation) {
   attributes_ = attributes;
   if (is_truncation) ScheduleProgress();
-  if (size_.state() == SizeState::kUnchecked) return attributes;
+  if (size_.state() == SizeState::kUnchecked) {
+    size_.PrepareAttributeReply(thread_id, attributes.size);
+    return attributes;
+  }
   // After an expiry, the unbounded size would expose the zeros at the end of the last page.
   attributes.size = IsUnbounded() && !pages_.MayHavePages({size(), size() + 1}) ? kUnboundedSize : size();
   if (is_truncation && IsUnbounded() && !pages_.IsEmpty()) attributes.size = kUnboundedSizeAfterTruncation;

@@ -30,11 +30,10 @@ void KernelSize::SetExact(uint64_t size, bool is_applied) {
   if (const SizeState old_state = std::exchange(state_, SizeState::kExact); old_state != SizeState::kExact) {
     state_change_time_ = context_.executor.GetTime();
     min_size_ = max_size_ = is_applied ? size : kUnboundedSize;
-    // An unchecked size may be too small as well as too large, and so may that of a reply on its way.
-    if (!is_applied && old_state == SizeState::kUnchecked) {
-      min_size_ = 0;
-      context_.kernel.DiscardAttributeReplies(file_);
-    }
+    // An unchecked size may be too small as well as too large.
+    if (!is_applied && old_state == SizeState::kUnchecked) min_size_ = 0;
+    // A raise that changes nothing would not make the kernel discard that reply.
+    if (std::exchange(has_lowering_reply_, false)) context_.kernel.DiscardAttributeReplies(file_);
     has_failed_ = has_truncation_reply_ = false;
     current_written_end_ = 0;
     ++version_;
@@ -201,6 +200,7 @@ void KernelSize::RecordPossibleSize(uint64_t size) {
 
 void KernelSize::RecordWriteReply(uint32_t thread_id, uint64_t end, bool is_current) {
   if (is_current) size_ = std::max(size_, end);
+  max_reply_size_ = std::max(max_reply_size_, end);
   if (end <= std::min(min_size_, size_) && state_ == SizeState::kExact) return;
   RecordPossibleSize(end);
   if (state_ == SizeState::kUnbounded) return;
@@ -233,7 +233,11 @@ void KernelSize::RecordUnlockedPages() {
 }
 
 void KernelSize::PrepareAttributeReply(uint32_t thread_id, uint64_t size) {
-  if (state_ == SizeState::kUnchecked) return;
+  if (state_ == SizeState::kUnchecked) {
+    max_reply_size_ = std::max({max_reply_size_, size_, size});
+    has_lowering_reply_ |= size < max_reply_size_;
+    return;
+  }
   if (state_ == SizeState::kExact && size == size_ && change_ == Change::kLowering) {
     RecordAccess(thread_id);  // Its reply may do the work of the probe.
     lowest_probed_size_ = std::min(lowest_probed_size_, size_);

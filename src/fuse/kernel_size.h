@@ -125,6 +125,8 @@ class KernelSize {
   std::optional<uint64_t> late_size_;
   bool may_apply_late_size_ = false;  // Over a newer size.
   bool has_failed_ = false;
+  uint64_t max_reply_size_ = 0;
+  bool has_lowering_reply_ = false;  // One from SizeState::kUnchecked was below `max_reply_size_`.
 
   Change change_ = Change::kNone;
   uint64_t change_number_ = 0;
