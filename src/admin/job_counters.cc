@@ -114,6 +114,7 @@ void JobCounterTracker::AddLeaderCounters(const std::vector<JobActivity>& jobs, 
   if (activities_.size() <= kMaxKnownJobCount) return;
   // The leader holds a fifth as many jobs, so it has forgotten nearly all of the older half.
   std::vector<WallTime> start_times;
+  start_times.reserve(activities_.size());
   for (const auto& [id, activity] : activities_) start_times.push_back(activity.start_time);
   const auto median = start_times.begin() + std::ssize(start_times) / 2;
   std::ranges::nth_element(start_times, median);

@@ -9,6 +9,7 @@
 #include <cstdlib>
 
 #include "client/job_identity.h"
+#include "client/process_credentials.h"
 #include "common/cluster_config.h"
 #include "security/process_identity.h"
 
@@ -28,14 +29,6 @@ std::string ChooseJob(const ClientOptions& options) {
   std::string job = GetSetting(options.job, "FAIRFS_JOB");
   if (!job.empty()) return job;
   return IdentifyJob(ReadProcessFile("self", "cgroup"), ReadJobEnvironment("self"));
-}
-
-Credentials GetProcessCredentials() {
-  Credentials credentials{.uid = geteuid(), .gid = getegid()};
-  credentials.groups.resize(std::max(getgroups(0, nullptr), 0));
-  const int group_count = getgroups(static_cast<int>(credentials.groups.size()), credentials.groups.data());
-  credentials.groups.resize(std::min<size_t>(std::max(group_count, 0), kMaxSupplementaryGroupCount));
-  return credentials;
 }
 
 }  // namespace

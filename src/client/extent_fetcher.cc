@@ -150,7 +150,8 @@ void ExtentFetcher::SendRead(const std::shared_ptr<HandleState>& handle, ReadExt
                              TimePoint start_time) {
   const TimePoint now = context_.executor.GetTime();
   const Address& address = BeginRequest(request.target);
-  request.tag.note = handle->source().notes.BuildNote(now);
+  request.tag.note =
+      handle->source().notes.BuildNote(GetDiskPool(context_.map_cache.map(), request.target.disk), now);
   auto handle_reply = [this, handle, request, start_time, now](Result<WithPayload<ReadReply>> reply) mutable {
     if (!reply) return ReportProgress(ForwardError(reply));
     if (reply->body.receipt.is_admitted) {
@@ -177,7 +178,8 @@ void ExtentFetcher::StoreReply(HandleState& handle, const ReadExtentsRequest& re
     return ReportProgress(MakeError(ErrorCode::kCorrupt, "data at offset {} of file {} fails its checksum",
                                     request.ranges.front().begin, handle.file()));
   }
-  handle.source().RecordReceipt(reply.body.receipt, request.tag.client_wait);
+  handle.source().RecordReceipt(GetDiskPool(context_.map_cache.map(), request.target.disk),
+                                reply.body.receipt, request.tag.client_wait);
   const TimePoint now = context_.executor.GetTime();
   DiskState& disk = disks_[request.target.disk];
   const Duration elapsed = now - std::exchange(disk.transfer_time, now);

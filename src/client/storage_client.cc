@@ -242,7 +242,8 @@ void StorageClient::SendAttempt(PendingRequest& pending, Channel* channel) {
                        });
   }
   request.tag.client_wait = pending.send_time - request.operation_start_time;
-  request.tag.note = request.source->notes.BuildNote(pending.send_time);
+  request.tag.note =
+      request.source->notes.BuildNote(GetDiskPool(map_cache_.map(), attempt.disk), pending.send_time);
   if (request.kind == RequestKind::kRead) return SendRead(address, pending, attempt);
   if (request.kind == RequestKind::kChunkRead) return SendChunkRead(address, pending, attempt);
   // Read first, so that a pause after the check counts towards the age of the write.
@@ -458,7 +459,8 @@ void StorageClient::HandleSuccess(PendingRequest& pending, const Attempt& attemp
       // The delay must not make the operation miss its deadline.
       if (min_time + kDeadlineCheckInterval >= request.deadline.time) min_time = TimePoint::min();
     }
-    request.source->RecordReceipt(result.receipt, request.tag.client_wait);
+    request.source->RecordReceipt(GetDiskPool(map_cache_.map(), attempt.disk), result.receipt,
+                                  request.tag.client_wait);
     request.source->statistics.retry_count += pending.attempt_count - pending.redirect_count - 1;
   }
   CompleteRequest(pending, std::move(result.reply), min_time);

@@ -27,8 +27,8 @@ struct RequestSource {
   // Runs after kUnavailable for a write, because the cause may be a fence. See FencedWriter.
   std::function<void()> request_write_access;
 
-  void RecordReceipt(const ServiceReceipt& receipt, Duration client_wait) {
-    notes.RecordReceipt(receipt);
+  void RecordReceipt(PoolId pool, const ServiceReceipt& receipt, Duration client_wait) {
+    notes.RecordReceipt(pool, receipt);
     ++statistics.request_count;
     statistics.client_wait += client_wait;
     statistics.queue_time += receipt.queue_time;

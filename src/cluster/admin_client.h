@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "client/metadata_client.h"
+#include "client/process_credentials.h"
 #include "common/cluster_config.h"
 #include "common/concurrent_loop.h"
 #include "protocol/admin_messages.h"
@@ -25,7 +26,7 @@ class AdminClient {
   // Retries until `timeout`. The default is enough for an election.
   template <typename Request>
   Result<typename Request::Reply> CallLeader(Request request, Duration timeout = kDefaultTimeout) {
-    request.context.credentials = {geteuid(), getegid()};
+    request.context.credentials = GetProcessCredentials();
     return RunUntilComplete<typename Request::Reply>(*loop_, [&](auto done) {
       metadata_.Call(std::move(request), metadata_.MakeDeadline({timeout}), std::move(done));
     });

@@ -143,16 +143,13 @@ std::optional<MovePlan> SegmentMover::PlanSegmentMove(const MoveProblem& problem
 Result<void> SegmentMover::MoveRefusedWrite(JobId job, const Inode& inode, const SegmentLayout& layout,
                                             uint64_t offset) {
   const GroupId group = StripeMap(layout).GetGroup(offset);
-  const Result<void> started = StartMoveForSpace(job, inode, layout, offset, group);
+  Result<void> started = StartMoveForSpace(job, inode, layout, offset, group);
   const std::span<const PlacementDisk> statuses = cluster_.disk_statuses();
-  const auto has_spare_flash = [&](const GroupMember& member) {
-    return member.disk.value < statuses.size() && !statuses[member.disk.value].IsFull();
+  const auto is_full = [&](const GroupMember& member) {
+    return member.disk.value < statuses.size() && statuses[member.disk.value].IsFull();
   };
   // A drive that refuses only for the job's share takes the write if no move follows.
-  const GroupInfo& info = cluster_.map().groups[group.value];
-  return IsFlashPool(cluster_.map(), info.pool) && std::ranges::all_of(info.members, has_spare_flash)
-             ? Result<void>()
-             : started;
+  return std::ranges::any_of(cluster_.map().groups[group.value].members, is_full) ? started : Result<void>();
 }
 
 Result<void> SegmentMover::StartMoveForSpace(JobId job, const Inode& inode, const SegmentLayout& layout,
@@ -161,16 +158,21 @@ Result<void> SegmentMover::StartMoveForSpace(JobId job, const Inode& inode, cons
       layout.moves.rbegin(), layout.moves.rend(),
       [&](const LayoutMove& move) { return std::ranges::binary_search(move.sealed_groups, group); });
   const bool is_kept = last_seal != layout.moves.rend() && ContainsOffset(last_seal->kept_ranges, offset);
-  if (is_kept && last_seal->is_exact && last_seal->generation > inode.generation) {
-    return MakeError(ErrorCode::kNoSpace, "offset {} of file {} is stored in group {}, which has a full disk",
-                     offset, inode.GetId(), group);
-  }
   const std::span<const PlacementDisk> statuses = cluster_.disk_statuses();
   const std::vector<GroupMember>& members = cluster_.map().groups[group.value].members;
   const auto full_member = std::ranges::find_if(members, [&](const GroupMember& member) {
     return member.disk.value < statuses.size() && statuses[member.disk.value].IsFullFor(job);
   });
+  // The group may have moved to other disks since the refusal.
   if (full_member == members.end()) return {};
+  if (is_kept && last_seal->is_exact && last_seal->generation > inode.generation) {
+    // The unit may have got its data since the refusal. A retry then waits until the group has left flash.
+    const ClusterMap& map = cluster_.map();
+    if (IsFlashPool(map, map.disks[full_member->disk.value].pool) && !IsFlashPool(map, GetCapacityPool(map)))
+      return {};
+    return MakeError(ErrorCode::kNoSpace, "offset {} of file {} is stored in group {}, which has a full disk",
+                     offset, inode.GetId(), group);
+  }
   const JobId placement_job = cluster_.GetPlacementJob(job);
   if (const auto& cached = GetDesiredPlacement(inode.policy, inode.pools, placement_job);
       cached && cached->GetShare(full_member->disk) > 0) {

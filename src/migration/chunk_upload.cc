@@ -69,16 +69,17 @@ Coroutine ChunkUpload::WritePiece(uint64_t offset, CodedPiece piece, WallTime or
                                   Callback<void> done) {
   Executor& executor = context_.executor();
   const TimePoint start_time = executor.GetTime();
+  const PoolId pool = GetDiskPool(context_.map(), creation_.target.disk);
   WriteChunkRequest request{
       creation_.target, {creation_.job, ordering_key}, offset, std::move(piece.checksums)};
   while (true) {
     request.tag.client_wait = executor.GetTime() - start_time;
-    request.tag.note = source_.notes.BuildNote(executor.GetTime());
+    request.tag.note = source_.notes.BuildNote(pool, executor.GetTime());
     const auto reply = co_await AwaitCallback<WithPayload<ServiceReceipt>>(
         [&](auto resume) { Call(request, piece.data, std::move(resume)); });
     if (!reply) co_return done(ForwardError(reply));
     if (reply->body.is_admitted) {
-      source_.notes.RecordReceipt(reply->body);
+      source_.notes.RecordReceipt(pool, reply->body);
       co_return done({});
     }
     co_await context_.Sleep(std::clamp<Duration>(reply->body.retry_delay, 1ms, kMaxRetryDelay));

@@ -216,8 +216,8 @@ std::vector<JobStatistics> CounterExchange::GetJobStatistics() const {
     }
   }
   std::vector<JobStatistics> statistics;
-  for (PoolId id; id.value < pools_.size(); ++id.value) {
-    const Pool& pool = pools_[id.value];
+  for (size_t index = 0; index < pools_.size(); ++index) {
+    const Pool& pool = pools_[index];
     for (const JobUsage& entry : pool.average_usage) {
       statistics.push_back({.job = entry.job,
                             .weight = pool.weights.GetShare(entry.job).weight,
@@ -227,7 +227,7 @@ std::vector<JobStatistics> CounterExchange::GetJobStatistics() const {
                             .disk_count = entry.disk_count,
                             .cost_per_s = entry.cost_per_s,
                             .limit_bytes_per_s = pool.weights.GetShare(entry.job).limit_bytes_per_s,
-                            .pool = id});
+                            .pool = PoolId{static_cast<uint16_t>(index)}});
     }
   }
   return statistics;

@@ -7,7 +7,7 @@ add_executable(fairfs_simulate simulate_main.cc)
 target_link_libraries(fairfs_simulate fairfs_simulation CLI11::CLI11)
 add_test(NAME simulation_seeds COMMAND fairfs_simulate --first-seed 1 --seed-count 200 --jobs 2)
 add_test(NAME simulation_move_seeds COMMAND fairfs_simulate --move-pressure --seed-count 40 --jobs 2)
-add_test(NAME simulation_flash_seeds COMMAND fairfs_simulate --flash --move-pressure --seed-count 24 --jobs 2)
+add_test(NAME simulation_flash_seeds COMMAND fairfs_simulate --flash --move-pressure --seed-count 30 --jobs 2)
 set_tests_properties(simulation_seeds simulation_move_seeds simulation_flash_seeds
   PROPERTIES LABELS simulation TIMEOUT 1800)
 
