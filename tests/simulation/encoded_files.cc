@@ -82,9 +82,9 @@ Result<EncodedFile> EncodedFiles::BeginFile(uint64_t size) {
   if (options_.first_set) base->sets.first_set = *options_.first_set;
   file.attempt = {
       .file = id, .segment = kSegment, .generation = view->generation, .job = kJob, .base = *base};
-  const Result<BaseId> base_id = CallLeader(BeginAttemptRequest{.attempt = file.attempt});
-  FAIRFS_RETURN_IF_ERROR(base_id);
-  file.attempt.base.id = *base_id;
+  const Result<BaseRecord> logged = CallLeader(BeginAttemptRequest{.attempt = file.attempt});
+  FAIRFS_RETURN_IF_ERROR(logged);
+  file.attempt.base = *logged;
   return file;
 }
 

@@ -184,7 +184,17 @@ TEST_F(MigrationRestoreTest, RandomChangesBetweenTheBackupAndTheRestore) {
       if (action == 7) Restore(backups[random.DrawBelow(backups.size())]);
     }
     Restore(backups[random.DrawBelow(backups.size())]);
-    ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+    const File file = Open(AddUser(), /*is_writable=*/false);
+    EXPECT_EQ(GetSize(file), data_.size());
+    for (size_t begin = 0, end = 0; begin < data_.size(); begin = end) {
+      const bool is_hole = data_[begin] == '\0';
+      end = std::min(is_hole ? data_.find_first_not_of('\0', begin) : data_.find('\0', begin), data_.size());
+      const Result<std::string> part = Read(file, begin, end - begin);
+      // These backups have no digests, so a hole can give an error after a second restore (OTHER11).
+      EXPECT_TRUE(part ? *part == data_.substr(begin, end - begin)
+                       : is_hole && IsError(part, ErrorCode::kCorrupt))
+          << "offset " << begin;
+    }
   }
 }
 
