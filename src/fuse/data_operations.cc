@@ -78,10 +78,11 @@ void CacheForReadAhead(const KernelRequest& request, MountHandle& handle) {
 }
 
 void ReadDirectly(const KernelRequest& request, const std::shared_ptr<FileHandle>& file, uint64_t offset,
-                  size_t size, Callback<Buffer> reply) {
+                  size_t size, Callback<BufferList> reply) {
   DirectReadLimiter& limiter = request.mount().direct_reads;
   const JobId job = file->GetJob();
-  Callback<Buffer> finish = [&limiter, job, reply = std::move(reply)](Result<Buffer> data) mutable {
+  Callback<Buffer> finish = [&limiter, job,
+                             reply = PassAsList(std::move(reply))](Result<Buffer> data) mutable {
     limiter.EndRead(job);
     reply(std::move(data));
   };
@@ -213,13 +214,14 @@ class RingReadReply : public std::enable_shared_from_this<RingReadReply> {
 
 // The kernel has pinned the pages of the caller's buffer. If those belong to a mapping and have been dropped
 // since, the reply would not reach the mapped file, so the mount writes `data` there itself.
-void ReplyDirectRead(const KernelRequest& request, FileId source, uint64_t offset, const Buffer& data) {
+void ReplyDirectRead(const KernelRequest& request, FileId source, uint64_t offset, BufferList parts) {
   MountState& mount = request.mount();
-  if (data.empty()) return ReplyData(request, data);
-  const std::optional<TimePoint> pin_time = mount.files.CheckForDroppedBuffer(request.GetThreadId());
+  const std::optional<TimePoint> pin_time =
+      parts.GetSize() == 0 ? std::nullopt : mount.files.CheckForDroppedBuffer(request.GetThreadId());
   if (!pin_time)
-    return mount.files.HasMappedPages() ? ReplyData(request, data)
-                                        : mount.channel.ReplyUnordered(request.get(), data);
+    return mount.channel.ReplyData(request.get(), std::move(parts),
+                                   /*may_reorder=*/!mount.files.HasMappedPages());
+  const Buffer data = parts.Concatenate();
   const auto buffer = std::make_shared<Result<MappedBuffer>>(MappedBuffer());
   const auto is_cancelled = [cancellation = request.options().cancellation] {
     return cancellation->IsCancelled();
@@ -247,10 +249,10 @@ void ReplyDirectRead(const KernelRequest& request, FileId source, uint64_t offse
 }
 
 // The data counts as read under the caller's locks only if they have lasted until it is complete.
-Callback<Buffer> VerifyOwnerLocksAfterRead(const KernelRequest& request, const MountHandle& handle,
-                                           LockFilter is_owned, Callback<Buffer> done) {
+Callback<BufferList> VerifyOwnerLocksAfterRead(const KernelRequest& request, const MountHandle& handle,
+                                               LockFilter is_owned, Callback<BufferList> done) {
   return [file = handle.file, is_owned = std::move(is_owned), options = request.options(),
-          done = std::move(done)](Result<Buffer> data) mutable {
+          done = std::move(done)](Result<BufferList> data) mutable {
     if (!data) return done(std::move(data));
     file->VerifyOwnerLocks(std::move(is_owned), /*adopts_locks=*/false, options,
                            [data = std::move(data), done = std::move(done)](Result<void> verified) mutable {
@@ -261,10 +263,12 @@ Callback<Buffer> VerifyOwnerLocksAfterRead(const KernelRequest& request, const M
 
 void ServeDirectRead(const KernelRequest& request, MountHandle& handle, uint64_t offset, size_t size,
                      const fuse_file_info& info) {
-  Callback<Buffer> reply = request.MakeContinuation<Buffer>(
-      [file = handle.id, offset](const KernelRequest& self, const Buffer& data) {
+  Callback<BufferList> reply = request.MakeContinuation<BufferList>(
+      [file = handle.id, offset](const KernelRequest& self, BufferList data) {
+        const size_t length = data.GetSize();
         self.mount().files.FindKernelFile(file)->PrepareReadReply(
-            self.GetThreadId(), offset, data, [=] { ReplyDirectRead(self, file, offset, data); });
+            self.GetThreadId(), offset, length,
+            [=, data = std::move(data)]() mutable { ReplyDirectRead(self, file, offset, std::move(data)); });
       });
   reply = VerifyOwnerLocksAfterRead(
       request, handle, SelectLocksOfReader(request.GetThreadId(), info.lock_owner), std::move(reply));
@@ -464,6 +468,8 @@ struct KernelWrite {
   std::shared_ptr<void> filled_pages;  // See KernelFile::TrackFilledPages.
 };
 
+using SharedWrite = std::shared_ptr<const KernelWrite>;
+
 enum class WritePosition : uint8_t {
   kOffset,
   kEnd,
@@ -471,9 +477,9 @@ enum class WritePosition : uint8_t {
   kProbablyEnd,  // The same, but the write also fails if another client has changed the size in any way.
 };
 
-void SendWrite(const KernelWrite& write, KernelFile& kernel, WritePosition position,
+void SendWrite(const SharedWrite& write, KernelFile& kernel, WritePosition position,
                const KernelFile::Write& record) {
-  const auto& [request, handle, offset, open_flags, data, is_at_end, filled_pages] = write;
+  const auto& [request, handle, offset, open_flags, data, is_at_end, filled_pages] = *write;
   if ((open_flags & O_APPEND) != 0) handle->is_appending = true;  // It may have been set by fcntl.
   handle->writing_thread_id = request.GetThreadId();
   if (position == WritePosition::kEnd) handle->append_end = offset + data.size();
@@ -481,25 +487,25 @@ void SendWrite(const KernelWrite& write, KernelFile& kernel, WritePosition posit
   const auto end_write = [write, prefix, kernel = kernel.shared_from_this(),
                           record](const Result<uint64_t>& real_offset) {
     std::optional<ByteRange> written;
-    if (real_offset) written = {*real_offset, *real_offset + write.data.size()};
+    if (real_offset) written = {*real_offset, *real_offset + write->data.size()};
     if (!real_offset && prefix && prefix->end > prefix->begin) written = *prefix;
     const uint64_t size = written ? written->end - written->begin : 0;
-    RecordWrite(write.request.mount(), write.handle);
+    RecordWrite(write->request.mount(), write->handle);
     const int error_number = written ? 0 : ConvertToErrno(real_offset.error().code);
-    Task reply = [request = write.request, error_number, size] {
+    Task reply = [request = write->request, error_number, size] {
       if (error_number != 0) return request.ReplyError(error_number == EEXIST ? EAGAIN : error_number);
       fuse_reply_write(request.get(), size);
     };
     // The repetition of the write must not be ambiguous again.
     if (error_number == EEXIST) {
-      write.handle->has_hidden_write_flags = true;
+      write->handle->has_hidden_write_flags = true;
       reply = [kernel, reply = std::move(reply)]() mutable {
         kernel->ForgetReplacedSizes();
         reply();
       };
     }
     // The kernel chooses the offset of the next append after this reply.
-    if (write.handle->has_hidden_write_flags && !kernel->IsUnbounded())
+    if (write->handle->has_hidden_write_flags && !kernel->IsUnbounded())
       reply = [kernel, reply = std::move(reply)]() mutable {
         kernel->RequestUnboundedSize(std::move(reply));
       };
@@ -519,18 +525,18 @@ void SendWrite(const KernelWrite& write, KernelFile& kernel, WritePosition posit
   }
   if (!handle->has_write_behind || (open_flags & O_DSYNC) == 0) {
     return ApplyWriterSettings(request, handle, [write, finish] {
-      write.handle->file->Write(write.offset, write.data.view(), write.request.options(), finish);
+      write->handle->file->Write(write->offset, write->data.view(), write->request.options(), finish);
     });
   }
   handle->file->WriteBack({&extent, 1}, /*condition=*/std::nullopt, request.options(),
                           [write, finish](Result<void> written) {
                             if (!written) return finish(written);
-                            write.handle->file->WaitForAnnouncement(write.request.options(), finish);
+                            write->handle->file->WaitForAnnouncement(write->request.options(), finish);
                           });
 }
 
-void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition position) {
-  kernel.BeginWrite(write.request.GetThreadId(), write.offset, write.data.size(),
+void StartWrite(const SharedWrite& write, KernelFile& kernel, WritePosition position) {
+  kernel.BeginWrite(write->request.GetThreadId(), write->offset, write->data.size(),
                     position == WritePosition::kEnd,
                     [write, &kernel, position](const KernelFile::Write& record) {
                       SendWrite(write, kernel, position, record);
@@ -539,51 +545,51 @@ void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition posi
 
 // The kernel would set the file position near the unbounded size, and no reply can change that. So the call
 // fails once the size is exact, and its repetition succeeds.
-void InterruptAppend(const KernelWrite& write, const std::shared_ptr<KernelFile>& kernel) {
-  write.handle->is_appending = true;
-  kernel->WaitUntilExact(write.request.GetThreadId(), write.request.options(), [write, kernel] {
-    kernel->IsExact() && !kernel->IsSizeUnapplied() ? write.request.ReplyError(EINTR)
+void InterruptAppend(const SharedWrite& write, const std::shared_ptr<KernelFile>& kernel) {
+  write->handle->is_appending = true;
+  kernel->WaitUntilExact(write->request.GetThreadId(), write->request.options(), [write, kernel] {
+    kernel->IsExact() && !kernel->IsSizeUnapplied() ? write->request.ReplyError(EINTR)
                                                     : StartWrite(write, *kernel, WritePosition::kEnd);
   });
 }
 
 // Calls `done` with no matches after a timeout.
-void InspectWrite(const KernelWrite& write, absl::AnyInvocable<void(WriteMatches)> done) {
-  EventLoop& loop = write.request.mount().loop;
+void InspectWrite(const SharedWrite& write, absl::AnyInvocable<void(WriteMatches)> done) {
+  EventLoop& loop = write->request.mount().loop;
   const auto has_timed_out = [&loop, end_time = loop.GetTime() + kWriteInspectionTimeout] {
     return loop.GetTime() >= end_time;
   };
   const auto matches = std::make_shared<WriteMatches>();
-  write.request.mount().inspector.Inspect(
-      write.request.GetThreadId(), has_timed_out,
+  write->request.mount().inspector.Inspect(
+      write->request.GetThreadId(), has_timed_out,
       [matches, has_timed_out, done = std::move(done)](const ProcessSettings&) mutable {
         done(has_timed_out() ? WriteMatches() : *matches);
       },
-      [matches, thread_id = write.request.GetThreadId(),
-       sample = WriteSample{write.handle->id.value, write.open_flags, write.offset, write.data.size(),
-                            std::string(write.data.view().substr(0, kWriteSampleSize))}] {
+      [matches, thread_id = write->request.GetThreadId(),
+       sample = WriteSample{write->handle->id.value, write->open_flags, write->offset, write->data.size(),
+                            std::string(write->data.view().substr(0, kWriteSampleSize))}] {
         *matches = FindWriteMatches(thread_id, sample);
       });
 }
 
 // `call` is absent if the thread's system call does not show the flags of `write`.
-void StartWriteOfCall(const KernelWrite& write, const std::optional<WriteCall>& call) {
-  const std::shared_ptr<KernelFile> kernel = write.request.mount().files.FindKernelFile(write.handle->id);
-  const bool is_append = IsAppend(write.open_flags, call ? call->flags : 0);
-  if ((write.open_flags & O_APPEND) != 0)
+void StartWriteOfCall(const SharedWrite& write, const std::optional<WriteCall>& call) {
+  const std::shared_ptr<KernelFile> kernel = write->request.mount().files.FindKernelFile(write->handle->id);
+  const bool is_append = IsAppend(write->open_flags, call ? call->flags : 0);
+  if ((write->open_flags & O_APPEND) != 0)
     return StartWrite(write, *kernel, is_append ? WritePosition::kEnd : WritePosition::kOffset);
-  const bool is_unbounded = write.offset >= kUnboundedSize;
-  const bool may_extend = write.is_at_end || kernel->MayExtend(write.offset + write.data.size());
-  if (is_unbounded && call && call->is_append_with_position && !write.handle->has_hidden_write_flags)
+  const bool is_unbounded = write->offset >= kUnboundedSize;
+  const bool may_extend = write->is_at_end || kernel->MayExtend(write->offset + write->data.size());
+  if (is_unbounded && call && call->is_append_with_position && !write->handle->has_hidden_write_flags)
     return InterruptAppend(write, kernel);
   // An explicit offset of kUnboundedSize or more fails with EFBIG.
-  if (call ? is_append : is_unbounded && kernel->MayBeKernelSize(write.offset))
+  if (call ? is_append : is_unbounded && kernel->MayBeKernelSize(write->offset))
     return StartWrite(write, *kernel, WritePosition::kEnd);
   if (call || !may_extend || is_unbounded) return StartWrite(write, *kernel, WritePosition::kOffset);
-  write.handle->has_hidden_write_flags |= kernel->IsShared();
+  write->handle->has_hidden_write_flags |= kernel->IsShared();
   // No other client can open the file for writing before the buffered data is stored.
-  const bool is_buffered = write.handle->has_write_behind && kernel->IsExact() && !kernel->IsShared();
-  if (!write.is_at_end || is_buffered) return StartWrite(write, *kernel, WritePosition::kOffset);
+  const bool is_buffered = write->handle->has_write_behind && kernel->IsExact() && !kernel->IsShared();
+  if (!write->is_at_end || is_buffered) return StartWrite(write, *kernel, WritePosition::kOffset);
   InspectWrite(write, [write, kernel](const WriteMatches& matches) {
     if (matches.has_longer_append || matches.has_append == matches.has_overwrite)
       return StartWrite(write, *kernel,
@@ -593,30 +599,30 @@ void StartWriteOfCall(const KernelWrite& write, const std::optional<WriteCall>& 
 }
 
 // The kernel sends the descriptor's O_APPEND but not the flags of the call, and its own size as the offset.
-void ResolveWritePosition(const KernelWrite& write, uint32_t attempt_number) {
-  const std::shared_ptr<KernelFile> kernel = write.request.mount().files.FindKernelFile(write.handle->id);
-  const bool is_unbounded = write.offset >= kUnboundedSize;
-  const bool is_appending = (write.open_flags & O_APPEND) != 0;
-  if (!is_unbounded && !is_appending && !kernel->MayBeAppend(write.offset))
+void ResolveWritePosition(const SharedWrite& write, uint32_t attempt_number) {
+  const std::shared_ptr<KernelFile> kernel = write->request.mount().files.FindKernelFile(write->handle->id);
+  const bool is_unbounded = write->offset >= kUnboundedSize;
+  const bool is_appending = (write->open_flags & O_APPEND) != 0;
+  if (!is_unbounded && !is_appending && !kernel->MayBeAppend(write->offset))
     return StartWrite(write, *kernel, WritePosition::kOffset);
   const Result<WriteCall> call =
-      ReadWriteCall(write.request.GetThreadId(), write.handle->id.value, write.offset);
+      ReadWriteCall(write->request.GetThreadId(), write->handle->id.value, write->offset);
   if (!call && call.error().code == ErrorCode::kWouldBlock && !is_appending &&
-      (write.is_at_end || kernel->MayExtend(write.offset + write.data.size())) &&
+      (write->is_at_end || kernel->MayExtend(write->offset + write->data.size())) &&
       attempt_number < kMaxFlagAttemptCount) {
-    write.request.mount().loop.ScheduleAfter(
+    write->request.mount().loop.ScheduleAfter(
         kFlagAttemptInterval, [write, attempt_number] { ResolveWritePosition(write, attempt_number + 1); });
     return;
   }
   if (!call) return StartWriteOfCall(write, std::nullopt);
   // io_uring may have sent `write` from the return path of `call`. That matters if only one of them appends.
-  const bool is_append = IsAppend(write.open_flags, call->flags);
-  const bool may_append = is_appending || is_unbounded || write.is_at_end;
-  if (is_append ? may_append : !may_append || call->offset == write.offset)
+  const bool is_append = IsAppend(write->open_flags, call->flags);
+  const bool may_append = is_appending || is_unbounded || write->is_at_end;
+  if (is_append ? may_append : !may_append || call->offset == write->offset)
     return StartWriteOfCall(write, *call);
   InspectWrite(write, [write, call = *call, is_append](const WriteMatches& matches) {
     const bool is_match = is_append ? matches.has_append || (matches.has_longer_append &&
-                                                             write.offset == write.handle->append_end)
+                                                             write->offset == write->handle->append_end)
                                     : matches.has_overwrite;
     StartWriteOfCall(write, is_match || !matches.has_ring ? std::optional(call) : std::nullopt);
   });
@@ -663,15 +669,11 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
   }
   request.DelayCancellation(kWriteCancellationDelay);
   AdoptWriterJob(request, handle);
-  const KernelWrite write{request,
-                          handle,
-                          static_cast<uint64_t>(offset),
-                          info->flags,
-                          data,
-                          kernel->IsKernelEnd(offset),
-                          std::move(filled_pages)};
+  const auto write = std::make_shared<const KernelWrite>(
+      KernelWrite{request, handle, static_cast<uint64_t>(offset), info->flags, data,
+                  kernel->IsKernelEnd(offset), std::move(filled_pages)});
   VerifyOwnerLocks(request, *handle, SelectLocksOfThread(request.GetThreadId(), info->lock_owner), [write] {
-    ClearSetIdBitsForWriter(write.request, write.handle,
+    ClearSetIdBitsForWriter(write->request, write->handle,
                             [write] { ResolveWritePosition(write, /*attempt_number=*/1); });
   });
 }
@@ -725,13 +727,13 @@ class RangeCopy : public std::enable_shared_from_this<RangeCopy> {
   void ReadChunk() {
     const size_t length = std::min<uint64_t>(length_ - copied_length_, kMaxRequestDataSize);
     const MountHandle& source = *source_.handle;
-    Callback<Buffer> write =
+    Callback<BufferList> write =
         VerifyOwnerLocksAfterRead(request_, source, SelectLocksOfThread(request_.GetThreadId()),
-                                  [self = shared_from_this()](const Result<Buffer>& data) {
+                                  PassConcatenated([self = shared_from_this()](const Result<Buffer>& data) {
                                     if (!data) return self->Finish(ConvertToErrno(data.error().code));
                                     // Some kernels discard all pages of the file after a count of 0.
                                     data->empty() ? self->Finish(EOPNOTSUPP) : self->WriteChunk(*data);
-                                  });
+                                  }));
     const uint64_t offset = source_.offset + copied_length_;
     if (!source.file->AreLocksCurrent())
       return ReadDirectly(request_, source.file, offset, length, std::move(write));

@@ -109,11 +109,12 @@ Buffer KernelChannel::RetainBytes(std::string_view bytes) const {
 }
 
 // A restart follows once a closed gate has seen all replies. A lone caller would only wait for the wake-up.
-void KernelChannel::ReplyUnordered(fuse_req_t request, const Buffer& data) {
-  if (data.size() >= kMinBackgroundReplySize && !gate_.IsClosed() && HasOtherCallers())
-    unordered_data_ = data;
-  fuse_reply_buf(request, data.data(), data.size());
-  unordered_data_ = {};
+void KernelChannel::ReplyData(fuse_req_t request, BufferList data, bool may_reorder) {
+  const std::vector<iovec> segments = data.ListSegments();
+  if (may_reorder && data.GetSize() >= kMinBackgroundReplySize && !gate_.IsClosed() && HasOtherCallers())
+    unordered_data_ = std::move(data);
+  fuse_reply_iov(request, segments.data(), static_cast<int>(segments.size()));
+  unordered_data_.reset();
 }
 
 bool KernelChannel::HasOtherCallers() const {
@@ -135,8 +136,8 @@ ssize_t KernelChannel::WriteReply(iovec* parts, int part_count) {
   inode_locks_.RecordReply(
       header.unique, header.error,
       part_count < 2 ? "" : std::string_view(static_cast<const char*>(parts[1].iov_base), parts[1].iov_len));
-  if (unordered_data_.empty()) return writev(GetDevice(), parts, part_count);
-  reply_writer_.StartReply(GetDevice(), header.unique, std::exchange(unordered_data_, {}));
+  if (!unordered_data_) return writev(GetDevice(), parts, part_count);
+  reply_writer_.StartReply(GetDevice(), header.unique, std::move(*unordered_data_));
   return header.len;
 }
 

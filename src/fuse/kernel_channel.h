@@ -40,9 +40,9 @@ class KernelChannel {
   void WaitForQueuedWriteBacks(Task done);
   // Returns `bytes`, which are part of the current request, in a buffer that outlives it.
   Buffer RetainBytes(std::string_view bytes) const;
-  // Answers a direct read, possibly from another thread, so that later replies and notifications may precede
-  // it. The caller's buffer must therefore not be a cached page of this mount.
-  void ReplyUnordered(fuse_req_t request, const Buffer& data);
+  // With `may_reorder`, another thread may write the reply, so that later replies and notifications precede
+  // it. That suits only a direct read whose buffer is not a cached page of this mount.
+  void ReplyData(fuse_req_t request, BufferList data, bool may_reorder);
   ssize_t WriteReply(iovec* parts, int part_count);
   void SendRawReply(uint64_t unique, std::string_view body) const;
   // Replies ENOTCONN to the running and the held requests. The kernel refuses their later replies.
@@ -77,7 +77,7 @@ class KernelChannel {
   size_t unhandled_count_ = 0;  // Of the requests that have been read.
   Buffer current_request_;
   ReplyWriter reply_writer_;
-  Buffer unordered_data_;  // Of the reply that libfuse is about to write.
+  std::optional<BufferList> unordered_data_;  // Of the reply that libfuse is about to write.
   std::string init_request_;
   bool is_resumed_ = false;
   bool is_initialized_ = false;  // libfuse has answered FUSE_INIT.

@@ -558,10 +558,10 @@ void KernelFile::WaitForKernelSize(uint64_t size, Task done) {
   RefreshAndThen(std::move(repeat));
 }
 
-void KernelFile::PrepareReadReply(uint32_t thread_id, uint64_t offset, const Buffer& data, Task send_reply) {
-  if (data.empty() || !FindMappableHandle()) return send_reply();
+void KernelFile::PrepareReadReply(uint32_t thread_id, uint64_t offset, uint64_t length, Task send_reply) {
+  if (length == 0 || !FindMappableHandle()) return send_reply();
   size_.RecordRequest(thread_id);
-  WaitForKernelSize(offset + data.size(), std::move(send_reply));
+  WaitForKernelSize(offset + length, std::move(send_reply));
 }
 
 }  // namespace fairfs

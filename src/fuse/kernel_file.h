@@ -69,8 +69,8 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   // place of the reply's, `is_seek` must be set.
   void PrepareAttributeReply(uint32_t thread_id, const CallOptions& options, uint64_t size, bool is_seek,
                              Task send_reply);
-  // Runs `send_reply` for a direct read once a store to the bytes of `data` cannot be past the kernel's size.
-  void PrepareReadReply(uint32_t thread_id, uint64_t offset, const Buffer& data, Task send_reply);
+  // Runs `send_reply` for a direct read once a store to its bytes cannot be past the kernel's size.
+  void PrepareReadReply(uint32_t thread_id, uint64_t offset, uint64_t length, Task send_reply);
 
   // Pages. These are in kernel_file_pages.cc.
 
@@ -105,7 +105,7 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
     uint32_t thread_id = 0;
     uint64_t offset = 0;
     uint64_t end = 0;
-    ByteRange changed_pages;  // Their reads wait for the write.
+    std::list<ByteRange>::iterator changed_pages;  // Their reads wait for the write.
     uint64_t event_count = 0;
     bool is_extending = false;  // The kernel's other writes of the file wait for it.
   };

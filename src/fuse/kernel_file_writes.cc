@@ -9,7 +9,7 @@ void KernelFile::BeginWrite(uint32_t thread_id, uint64_t offset, uint64_t length
   size_.RecordRequest(thread_id);
   Task begin = [=, this, start = std::move(start)]() mutable {
     const Write write = RegisterWrite(thread_id, offset, length, is_append);
-    DropPages(write.changed_pages, [write, start = std::move(start)]() mutable { start(write); });
+    DropPages(*write.changed_pages, [write, start = std::move(start)]() mutable { start(write); });
   };
   is_append || offset + length > size() ? WaitForProbes(std::move(begin)) : begin();
 }
@@ -19,15 +19,15 @@ KernelFile::Write KernelFile::RegisterWrite(uint32_t thread_id, uint64_t offset,
   policy_.RecordWrite(GetTime());
   const uint64_t end = offset + length;
   const bool may_grow = is_append || end > size();
+  changed_pages_.push_back(AlignToPages({std::min(offset, size()), may_grow ? UINT64_MAX : end}));
   const Write write{.thread_id = thread_id,
                     .offset = offset,
                     .end = end,
-                    .changed_pages = AlignToPages({std::min(offset, size()), may_grow ? UINT64_MAX : end}),
+                    .changed_pages = std::prev(changed_pages_.end()),
                     .event_count = event_count_,
                     .is_extending = IsExact() && end > size() && length != 0};
-  changed_pages_.push_back(write.changed_pages);
   write_ends_.insert(end);
-  reader_.DiscardData(write.changed_pages);
+  reader_.DiscardData(*write.changed_pages);
   if (write.is_extending && (policy_.has_parallel_writers() || CountWritableHandles() >= kMinCrowdSize))
     AllowParallelWrites();
   return write;
@@ -50,7 +50,7 @@ void KernelFile::EndWrite(const Write& write, std::optional<ByteRange> written, 
   if (!written) RecordFailedChange();
   Task finish = [this, self = shared_from_this(), write, end, is_overtaken,
                  is_current = is_in_place && !needs_query, send_reply = std::move(send_reply)]() mutable {
-    changed_pages_.erase(std::ranges::find(changed_pages_, write.changed_pages));
+    changed_pages_.erase(write.changed_pages);
     write_ends_.erase(write_ends_.find(write.end));
     if (end != 0) {
       // An append excludes other writes from when it takes its offset, so none can follow at these sizes.

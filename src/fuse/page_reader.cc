@@ -110,7 +110,7 @@ void PageReader::Fetch(const std::shared_ptr<Read>& read, Access access) {
   });
   if (read->end == read->range.begin) return finish(Buffer());
   context_.read_cache.Read(*read->handle.file, read->range.begin, read->end - read->range.begin, nullptr,
-                           read->options, std::move(finish));
+                           read->options, PassConcatenated(std::move(finish)));
 }
 
 bool PageReader::TryDelay(const std::shared_ptr<Read>& read) {

@@ -33,7 +33,7 @@ struct MountReadCache::PendingRead {
   size_t length = 0;  // As requested; `range` stops at the end of the file.
   CallOptions options;
   std::vector<std::shared_ptr<Chunk>> chunks;
-  Callback<Buffer> done;  // Null once it has been invoked.
+  Callback<BufferList> done;  // Null once it has been invoked.
 };
 
 std::shared_ptr<FileHandle> MountReadCache::CloseWithLastOwner(std::shared_ptr<FileHandle> file) const {
@@ -249,21 +249,21 @@ void MountReadCache::ContinueRead(const std::shared_ptr<PendingRead>& read) {
       std::ranges::find_if(read->chunks, [](const auto& chunk) { return chunk->is_pending; });
   if (pending != read->chunks.end())
     return (*pending)->waiters.push_back([this, read] { ContinueRead(read); });
-  Callback<Buffer> done = std::exchange(read->done, nullptr);
+  Callback<BufferList> done = std::exchange(read->done, nullptr);
   const auto [begin, end] = read->range;
   // The file has changed meanwhile, or a block outside the requested range is damaged.
   if (Find(FileId{read->file.GetAttributes().inode}) != read->cached || read->chunks.empty() ||
       std::ranges::any_of(read->chunks, [](const auto& chunk) { return chunk->data.empty(); })) {
-    return ReadUncached(read->file, begin, read->length, read->options, std::move(done));
+    return ReadUncached(read->file, begin, read->length, read->options, PassAsList(std::move(done)));
   }
-  if (const Chunk& first = *read->chunks.front(); read->chunks.size() == 1)
-    return done(first.data.Slice(begin - first.range.begin, end - begin));
-  const Buffer data = Buffer::Allocate(end - begin);
+  BufferList data;
   uint64_t position = begin;
-  for (const std::shared_ptr<Chunk>& chunk : read->chunks)
-    position += chunk->data.view().copy(data.data() + (position - begin), end - position,
-                                        position - chunk->range.begin);
-  done(data);
+  for (const std::shared_ptr<Chunk>& chunk : read->chunks) {
+    const uint64_t length = std::min(end, chunk->range.end) - position;
+    data.parts.push_back(chunk->data.Slice(position - chunk->range.begin, length));
+    position += length;
+  }
+  done(std::move(data));
 }
 
 void MountReadCache::PollCancellation(const std::weak_ptr<PendingRead>& weak_read) {
@@ -292,17 +292,17 @@ bool MountReadCache::IsUnread(FileId file) const {
 }
 
 void MountReadCache::Read(FileHandle& file, uint64_t offset, size_t length, ReadSequence* sequence,
-                          const CallOptions& options, Callback<Buffer> done) {
+                          const CallOptions& options, Callback<BufferList> done) {
   if (sequence != nullptr) sequence->predictor.RecordRead(offset, length, executor_.GetTime());
   const std::shared_ptr<CachedFile> cached = Find(FileId{file.GetAttributes().inode});
   if (!cached) {
     ++miss_count_;
-    return ReadUncached(file, offset, length, options, std::move(done));
+    return ReadUncached(file, offset, length, options, PassAsList(std::move(done)));
   }
   file.RecordRead();
   cached->has_been_read = true;
   const ByteRange range{offset, std::min(offset + length, cached->size)};
-  if (range.begin >= range.end) return done(Buffer());
+  if (range.begin >= range.end) return done(BufferList());
   std::vector<std::shared_ptr<Chunk>> chunks = FindChunks(*cached, range);
   if (chunks.empty()) {
     ++miss_count_;
@@ -315,7 +315,7 @@ void MountReadCache::Read(FileHandle& file, uint64_t offset, size_t length, Read
       FetchBlocks(file, cached, {offset, std::min(range.end + preceding_length, chunk_end)});
     } else {
       return ReadUncached(file, offset, length, options,
-                          std::move(done));  // Scattered reads are not enlarged.
+                          PassAsList(std::move(done)));  // Scattered reads are not enlarged.
     }
     chunks = FindChunks(*cached, range);
   }
@@ -324,7 +324,7 @@ void MountReadCache::Read(FileHandle& file, uint64_t offset, size_t length, Read
   // Another job's fetch waits for that job's share and limit.
   if (std::ranges::any_of(
           chunks, [&](const auto& chunk) { return chunk->is_pending && chunk->job != file.GetJob(); }))
-    return ReadUncached(file, offset, length, options, std::move(done));
+    return ReadUncached(file, offset, length, options, PassAsList(std::move(done)));
   const auto read = std::make_shared<PendingRead>(
       PendingRead{file, cached, range, length, options, std::move(chunks), std::move(done)});
   ContinueRead(read);

@@ -10,6 +10,7 @@
 
 #include "client/client_core.h"
 #include "common/lifetime.h"
+#include "fuse/buffer_list.h"
 #include "fuse/read_predictor.h"
 
 namespace fairfs {
@@ -59,7 +60,7 @@ class MountReadCache {
   // Reads through the cache; `done` may run before this returns. Without `sequence` the read is for a
   // mapping.
   void Read(FileHandle& file, uint64_t offset, size_t length, ReadSequence* sequence,
-            const CallOptions& options, Callback<Buffer> done);
+            const CallOptions& options, Callback<BufferList> done);
   // Whether the file would be read whole, and is neither cached nor open.
   bool MayPrefetch(FileId file, uint64_t size) const;
   // Starts to read the whole file if it is cached. Leaves its access time unchanged.

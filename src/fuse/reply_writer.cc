@@ -3,18 +3,17 @@
 #include <linux/fuse.h>
 #include <sys/uio.h>
 
-#include <array>
-
 namespace fairfs {
 
-void ReplyWriter::StartReply(int device, uint64_t unique, Buffer data) {
+void ReplyWriter::StartReply(int device, uint64_t unique, BufferList data) {
   ++pending_count_;
   threads_.Post([this, device, unique, data = std::move(data)] {
-    fuse_out_header header{.len = static_cast<uint32_t>(sizeof(fuse_out_header) + data.size()),
+    fuse_out_header header{.len = static_cast<uint32_t>(sizeof(fuse_out_header) + data.GetSize()),
                            .unique = unique};
-    const std::array<iovec, 2> parts{{{&header, sizeof(header)}, {data.data(), data.size()}}};
+    std::vector<iovec> parts = data.ListSegments();
+    parts.insert(parts.begin(), {&header, sizeof(header)});
     // It fails only if the kernel has ended the request.
-    std::ignore = writev(device, parts.data(), parts.size());
+    std::ignore = writev(device, parts.data(), static_cast<int>(parts.size()));
     if (--pending_count_ == 0) pending_count_.notify_all();
   });
 }

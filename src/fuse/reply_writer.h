@@ -3,8 +3,8 @@
 
 #include <atomic>
 
-#include "common/buffer.h"
 #include "common/thread_pool.h"
+#include "fuse/buffer_list.h"
 
 namespace fairfs {
 
@@ -13,7 +13,7 @@ class ReplyWriter {
   explicit ReplyWriter(size_t max_thread_count) : threads_(max_thread_count) {}
   ~ReplyWriter() { WaitUntilWritten(); }
 
-  void StartReply(int device, uint64_t unique, Buffer data);
+  void StartReply(int device, uint64_t unique, BufferList data);
   // Blocks only for as long as the copies take, because the kernel has pinned their destinations.
   void WaitUntilWritten() const;
   bool IsIdle() const { return pending_count_ == 0; }

@@ -67,7 +67,8 @@ TEST_F(DeviceThreadsTest, AllRepliesAreWrittenWhenTheWaitEnds) {
   constexpr uint64_t kReplyCount = 40;
   ReplyWriter writer(/*max_thread_count=*/4);
   for (uint64_t unique = 0; unique < kReplyCount; ++unique)
-    writer.StartReply(device_.get(), unique, Buffer::CopyFrom(std::to_string(unique)));
+    writer.StartReply(device_.get(), unique,
+                      {{Buffer::CopyFrom("#"), Buffer::CopyFrom(std::to_string(unique))}});
   writer.WaitUntilWritten();
   std::set<uint64_t> uniques;
   std::array<char, 100> bytes{};
@@ -75,7 +76,7 @@ TEST_F(DeviceThreadsTest, AllRepliesAreWrittenWhenTheWaitEnds) {
     const std::string_view reply(bytes.data(), size);
     const auto header = ReadFuseStruct<fuse_out_header>(reply);
     EXPECT_EQ(header.len, reply.size());
-    EXPECT_EQ(reply.substr(sizeof(header)), std::to_string(header.unique));
+    EXPECT_EQ(reply.substr(sizeof(header)), "#" + std::to_string(header.unique));
     uniques.insert(header.unique);
   }
   EXPECT_EQ(uniques.size(), kReplyCount);
