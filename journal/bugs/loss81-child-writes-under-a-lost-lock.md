@@ -25,6 +25,6 @@ Keeping them in the leader's memory would be shorter, but a failover often comes
 **Not covered.** A process of another user that relies on the lock, as under `flock FILE sudo COMMAND`; a process on another node, as under `flock FILE ssh HOST COMMAND`; and stores to a mapping
 that are written back only after the unlock.
 
-**Cost.** One more round trip for each piece of a write while its user holds any lock on that client, and one more metadata read for each lock request. Not measured.
+**Cost.** One more round trip for each piece of an overwrite while its user holds any lock on that client ([measured](../io-threads.md#writes-under-a-lock)), and one more metadata read for each lock request.
 
 **Tests.** `user_locks_test.cc`, `test_command_of_flock_fails_only_if_its_lock_was_taken` and `test_lost_flock_fails_write_of_child_through_own_descriptor`.
