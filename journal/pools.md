@@ -67,6 +67,7 @@ With `--flash --move-pressure`, 9 of 200 seeds gave `ENOSPC` although the hard d
 | Run | Result |
 | --- | --- |
 | `lab-sustained`, 14 s, before migration existed | 13 moves; the checkpoint's slowest write took 230 ms; no error |
+| The same with migration, and checkpoints of 6,000 MiB | 122 moves; 751 MiB/s; the slowest write took 513 ms; the small writer had a p99 of 10.7 ms (target 3); no error |
 | One of four servers with two flash drives is killed under 125 blocking ranks | The slowest write took 0.90 s; no error |
 
 ## Not done
