@@ -52,6 +52,7 @@ the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each
 - [The codec and the code sets](code-sets.md)
 - [Repairing, moving and collecting chunks](chunk-repair.md)
 - [The chunk store](chunk-store.md)
+- [Reading bases: merging, decoding, hints and runs](base-reads.md)
 - [The migration protocol, modelled before it is built](migration-protocol.md)
 - [Evictions, and surviving the loss of a former group](retirement.md)
 - [Restoring a backup from before a migration](migration-restore.md)

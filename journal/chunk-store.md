@@ -39,6 +39,6 @@ did not, so the two copies looked equal while one had a smaller size.
 
 ## Not done
 
-- The engine charges chunk writes as it does the cleaner's: like reads, and before the job's own reads and log writes. Their fairness among jobs is not measured.
+- The engine charges chunk writes like reads; see [uploads](base-reads.md#uploads). Their fairness among jobs is not measured.
 - A scrub has one read of 1 MiB in flight, so it may lose a rotation for each.
 - An eviction does not tell the cleaner that the rest of the zone will soon go too, as a deletion does. That matters for the endurance of flash.

@@ -11,7 +11,7 @@ add_executable(metadata_benchmark metadata_benchmark_main.cc)
 target_link_libraries(metadata_benchmark fairfs_metadata fairfs_allocator)
 
 add_executable(workload_model workload_model_main.cc)
-target_link_libraries(workload_model fairfs_bench fairfs_fakes fairfs_storage_server fairfs_allocator)
+target_link_libraries(workload_model fairfs_bench fairfs_erasure fairfs_fakes fairfs_storage_server fairfs_allocator)
 
 add_executable(scale_model scale_model_main.cc)
 target_link_libraries(scale_model fairfs_client fairfs_fakes fairfs_storage_server fairfs_allocator)

@@ -14,6 +14,8 @@
 #include "fakes/memory_transport.h"
 #include "host_executor.h"
 #include "metadata/metadata_service.h"
+#include "migration/migration_worker.h"
+#include "protocol/pools.h"
 #include "storage_server/storage_shard.h"
 
 namespace fairfs {
@@ -25,6 +27,11 @@ struct ModelOptions {
   bool has_late_timers = false;  // On the storage servers; see HostExecutor.
   DiskOptions disk;
   bool is_placement_load_aware = true;
+  std::optional<MigrationConfig> migration;  // If absent, the servers have no workers.
+  // Each server's first shard also has these drives, which form the pool "flash".
+  uint32_t flash_per_server = 0;
+  uint64_t flash_size = 0;
+  DiskModel flash_model;
 };
 
 // The hosts are named "metadata", "storage<N>" and "client<N>".
@@ -58,6 +65,8 @@ class ModelCluster {
     Server& server = servers_.emplace_back(Server{.shard_count = shard_count, .model = model});
     while (server.media.size() < size_t{shard_count} * disks_per_shard)
       server.media.push_back(std::make_shared<SparseDevice>(executor_, disk_size));
+    while (server.flash_media.size() < options_.flash_per_server)
+      server.flash_media.push_back(std::make_shared<SparseDevice>(executor_, options_.flash_size));
     StartServer(ServerId{static_cast<uint32_t>(servers_.size() - 1)});
   }
 
@@ -81,12 +90,29 @@ class ModelCluster {
         disks.push_back(
             {.slot = slot, .device = server.devices.back(), .is_flash = server.model.read_concurrency > 1});
       }
-      const ShardOptions options{.server = id,
-                                 .failure_domain = host,
-                                 .address = fmt::format("{}:{}", host, shard + 1),
-                                 .metadata_addresses = {kMetadataAddress},
-                                 .disk = options_.disk};
+      for (size_t index = 0; shard == 0 && index < server.flash_media.size(); ++index) {
+        server.devices.push_back(
+            &devices_.emplace_back(*server.executor, server.flash_media[index], options_.flash_model));
+        disks.push_back({.slot = static_cast<uint32_t>(server.media.size() + index),
+                         .device = server.devices.back(),
+                         .pool = "flash",
+                         .is_flash = true});
+      }
+      ShardOptions options{.server = id,
+                           .failure_domain = host,
+                           .address = fmt::format("{}:{}", host, shard + 1),
+                           .metadata_addresses = {kMetadataAddress},
+                           .disk = options_.disk};
       Transport& transport = *server.transports.emplace_back(network_.CreateTransport(executor_, host));
+      if (options_.migration && shard == 0) {
+        workers_.push_back(MigrationWorker::Create(*server.executor, transport,
+                                                   {.server = id,
+                                                    .shard_address = options.address,
+                                                    .metadata_addresses = {kMetadataAddress},
+                                                    .config = *options_.migration}));
+      }
+      if (options_.migration)
+        options.migrate_segment = std::bind_front(&MigrationWorker::MigrateSegment, workers_.back().get());
       FAIRFS_CHECK(shards_.emplace_back(*server.executor, transport, options, disks).Start());
       if (shard == 0) server.first_shard = &shards_.back();
     }
@@ -111,6 +137,7 @@ class ModelCluster {
     uint32_t shard_count = 1;
     DiskModel model;
     std::vector<std::shared_ptr<SparseDevice>> media;
+    std::vector<std::shared_ptr<SparseDevice>> flash_media;
     // Of the latest process.
     HostExecutor* executor = nullptr;
     std::vector<std::unique_ptr<Transport>> transports;
@@ -139,6 +166,7 @@ class ModelCluster {
   std::deque<HostExecutor> host_executors_;
   std::deque<Server> servers_;
   std::deque<ModelledDevice> devices_;
+  std::vector<std::unique_ptr<MigrationWorker>> workers_;
   std::deque<StorageShard> shards_;
   std::deque<ClientCore> clients_;
 };

@@ -3,7 +3,8 @@
 // The result is deterministic and independent of the machine's load, and has no CPU cost. The keys on_s
 // and off_s are ignored. A fault that stops a server only disconnects it.
 // Clients write zeros. The extra key round_trip_ms sets the network's delay, and late_timers=true delays the
-// servers' timers as a busy machine does.
+// servers' timers as a busy machine does. With plant_bases=true, each input file starts as a migrated one,
+// which is much quicker than writing and migrating it.
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 #include <spdlog/cfg/env.h>
@@ -11,11 +12,13 @@
 
 #include <filesystem>
 
+#include "base_planter.h"
 #include "bench/disk_files.h"
 #include "bench/job_context.h"
 #include "bench/physical_limit.h"
 #include "bench/report.h"
 #include "fakes/manual_executor.h"
+#include "migration/file_migrator.h"
 #include "model_cluster.h"
 #include "storage_server/disk_options.h"
 
@@ -36,11 +39,13 @@ ClusterConfig AddServers(const Workload& workload, ModelCluster& cluster) {
   return config;
 }
 
-// Returns the means over the disks of their totals since the start.
-ResourceUsage SampleTotals(const ModelCluster& cluster, double disk_count) {
+// Returns the means over the disks, without flash, of their totals since the start.
+ResourceUsage SampleTotals(const ModelCluster& cluster, uint32_t disks_per_server) {
+  const double disk_count = static_cast<double>(cluster.shards().size()) * disks_per_server;
   ResourceUsage totals;
   for (const StorageShard& shard : cluster.shards()) {
     for (const auto& disk : shard.disks()) {
+      if (disk->slot() >= disks_per_server) continue;
       const DiskCounters counters = disk->engine()->GetDiskCounters();
       totals.disk_busy_fraction += ConvertToSeconds(counters.busy_time) / disk_count;
       totals.seeks_per_disk_s += static_cast<double>(counters.seek_count) / disk_count;
@@ -201,6 +206,13 @@ class ModelJob {
   uint64_t pending_count_ = 0;
 };
 
+std::vector<std::string> ListInputPaths(const JobSpec& spec, uint16_t job_index) {
+  std::vector<std::string> paths;
+  for (uint32_t rank = 0; rank < (spec.has_file_per_process ? spec.process_count : 1); ++rank)
+    paths.push_back(fmt::format("{}.{}.0", job_index, rank));
+  return paths;
+}
+
 void InjectFault(ModelCluster& cluster, const FaultSpec& fault, ServerId server) {
   if (fault.action == FaultAction::kSlowDisk) return cluster.SetSlowFactor(server, fault.factor);
   const bool is_recovery = fault.action == FaultAction::kRestart || fault.action == FaultAction::kResume;
@@ -224,18 +236,33 @@ Result<void> RunModel(const std::string& path, const std::string& directory,
     return absl::ConsumePrefix(&setting, "round_trip_ms=") && absl::SimpleAtod(setting, &round_trip_ms);
   });
   const bool has_late_timers = std::erase(overrides, "late_timers=true") != 0;
+  const bool plants_bases = std::erase(overrides, "plant_bases=true") != 0;
   const Result<Workload> workload = LoadWorkload(path, overrides, nullptr);
   FAIRFS_RETURN_IF_ERROR(workload);
   ManualExecutor executor(workload->seed);
-  ModelCluster cluster(executor, executor,
-                       {.hop_time = ConvertFromSeconds(round_trip_ms / 2000),
-                        .has_late_timers = has_late_timers,
-                        .disk = BuildDiskOptions(workload->scheduler),
-                        .is_placement_load_aware = workload->scheduler.use_load_aware_placement});
+  ModelCluster cluster(
+      executor, executor,
+      {.hop_time = ConvertFromSeconds(round_trip_ms / 2000),
+       .has_late_timers = has_late_timers,
+       .disk = BuildDiskOptions(workload->scheduler),
+       .is_placement_load_aware = workload->scheduler.use_load_aware_placement,
+       .migration = plants_bases || workload->flash.disks_per_server == 0 ? std::nullopt
+                                                                          : std::optional(MigrationConfig()),
+       .flash_per_server = workload->flash.disks_per_server,
+       .flash_size = workload->flash.size,
+       .flash_model = BuildDiskModel(workload->flash.model)});
   const ClusterConfig config = AddServers(*workload, cluster);
-  const uint32_t disk_count = workload->server_count * workload->disks_per_server;
   executor.RunFor(10s);
   ClientCore& administrator = cluster.AddClient();
+  const std::unique_ptr<Transport> admin_transport = cluster.network().CreateTransport(executor, "admin");
+  BasePlanter planter(executor, *admin_transport, administrator);
+  FileMigrator migrator(executor, *admin_transport, administrator, {});
+  if (workload->erasure_code) {
+    const SetPoolCodeRequest request{.pool = "capacity", .code = *workload->erasure_code};
+    WaitForValue<EmptyReply>(executor,
+                             [&](auto done) { administrator.CallMetadata(request, {}, std::move(done)); });
+    executor.RunFor(2s);
+  }
   std::deque<ModelJob> preparations;
   std::deque<ModelJob> jobs;
   std::vector<TraceRow> preparation_rows;
@@ -245,20 +272,33 @@ Result<void> RunModel(const std::string& path, const std::string& directory,
                                [](const Result<JobSettings>& settings) { FAIRFS_CHECK(settings); });
     jobs.emplace_back(executor, cluster, spec, index, MixBits(workload->seed) + index);
     if (spec.CreatesFiles()) continue;
+    if (plants_bases) {
+      for (const std::string& input : ListInputPaths(spec, index))
+        planter.PlantFile(spec.name, input, spec.file_size);
+      continue;
+    }
     ModelJob& preparation =
         preparations.emplace_back(executor, cluster, spec.BuildPreparation(), index, index);
     preparation.Start(24h, preparation_rows);
     executor.RunUntil([&] { return preparation.IsIdle(); }, 24h);
     preparation.CloseFiles();
+    if (workload->flash.disks_per_server == 0) continue;
+    executor.RunFor(1s);
+    for (const std::string& input : ListInputPaths(spec, index)) {
+      const auto attributes = WaitForValue<FileAttributes>(
+          executor, [&](auto done) { administrator.Stat({.path = {.path = input}}, {}, std::move(done)); });
+      WaitForValue<void>(executor,
+                         [&](auto done) { migrator.MigrateFile(FileId{attributes.inode}, std::move(done)); });
+    }
   }
   executor.RunFor(2s);
 
   RunResults results;
-  const ResourceUsage first = SampleTotals(cluster, disk_count);
+  const ResourceUsage first = SampleTotals(cluster, workload->disks_per_server);
   for (ModelJob& job : jobs) job.Start(workload->duration, results.rows);
   ScheduleFaults(executor, cluster, *workload);
   executor.RunFor(workload->duration);
-  const ResourceUsage last = SampleTotals(cluster, disk_count);
+  const ResourceUsage last = SampleTotals(cluster, workload->disks_per_server);
   const double seconds = ConvertToSeconds(workload->duration);
   results.usage = {.disk_busy_fraction = (last.disk_busy_fraction - first.disk_busy_fraction) / seconds,
                    .seeks_per_disk_s = (last.seeks_per_disk_s - first.seeks_per_disk_s) / seconds,

@@ -10,15 +10,20 @@ constexpr Duration kMaxIdleTime = 10s;
 
 }  // namespace
 
-bool BaseLease::MaySkipGroup(const std::shared_ptr<HandleState>& handle, uint64_t offset) {
-  if (!layouts_->IsUnitRetired(offset, std::nullopt)) return false;
+bool BaseLease::Covers(ByteRange range) {
+  if (!lease_ || !lease_->IsValid() || !layouts_->IsRangeRetired(range, layout_request_count_)) return false;
+  read_time_ = context_.executor.GetTime();
+  return true;
+}
+
+void BaseLease::RecordMiss(const std::shared_ptr<HandleState>& handle, ByteRange range) {
+  if (!layouts_->IsRangeRetired(range, std::nullopt)) return;
   read_time_ = context_.executor.GetTime();
   if (lease_ && !lease_->IsValid()) Release();
-  if (lease_ && layouts_->IsUnitRetired(offset, layout_request_count_)) return true;
-  if (is_waiting_ || read_time_ < retry_time_) return false;
+  if (is_waiting_ || read_time_ < retry_time_) return;
   if (lease_) {
     is_waiting_ = true;
-    const auto segment = static_cast<uint32_t>(GetSegmentIndex(offset, layouts_->segment_size()));
+    const auto segment = static_cast<uint32_t>(GetSegmentIndex(range.begin, layouts_->segment_size()));
     layouts_->Resolve({.handle = handle, .index = segment, .must_be_fresh = true},
                       context_.MakeSharedDeadline(), lifetime_.Guard([this](const Result<bool>& resolved) {
                         is_waiting_ = false;
@@ -27,7 +32,6 @@ bool BaseLease::MaySkipGroup(const std::shared_ptr<HandleState>& handle, uint64_
   } else if (!handle->is_writable() && ++unleased_read_count_ >= kMinReadCount) {
     Acquire(*handle);
   }
-  return false;
 }
 
 void BaseLease::Acquire(const HandleState& handle) {

@@ -12,9 +12,11 @@ class BaseLease {
   BaseLease(ClientContext& context, std::shared_ptr<LayoutCache> layouts, FileId file)
       : context_(context), layouts_(std::move(layouts)), file_(file) {}
 
-  // Records a read at `offset`. Returns true if its group has no data of that stripe unit, according to the
-  // cached layout. Otherwise it may work towards that answer in the background.
-  bool MaySkipGroup(const std::shared_ptr<HandleState>& handle, uint64_t offset);
+  // True if the groups have no data in `range`, which lies in one segment, as long as the cached layout
+  // lasts.
+  bool Covers(ByteRange range);
+  // For a read that the lease does not cover. Works towards covering later ones, in the background.
+  void RecordMiss(const std::shared_ptr<HandleState>& handle, ByteRange range);
   void Release();
 
  private:

@@ -110,6 +110,8 @@ uint64_t ChunkReader::Read(ChunkPiece piece, StorageRequest request, Callback<Bu
       std::make_unique<PendingRead>(PendingRead{id, std::move(piece), std::move(request), std::move(done)});
   PendingRead& read = *reads_.emplace_hint(reads_.end(), id, std::move(owned))->second;
   read.request.kind = RequestKind::kChunkRead;
+  // A stream that pauses between its reads would end the run of its disk.
+  read.request.may_be_paced = read.request.may_be_paced && read.request.streaming_unit == 0;
   read.request.offset = read.piece.range.begin;
   StartRead(read);
   ScheduleCheck();

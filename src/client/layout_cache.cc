@@ -55,12 +55,16 @@ std::shared_ptr<const BaseMap> LayoutCache::FindBaseMap(uint64_t offset) {
   return map;
 }
 
-bool LayoutCache::IsUnitRetired(uint64_t offset, std::optional<uint64_t> min_request_count) const {
-  const auto entry = layouts_.find(GetSegmentIndex(offset, segment_size_));
+bool LayoutCache::IsRangeRetired(ByteRange range, std::optional<uint64_t> min_request_count) const {
+  const auto entry = layouts_.find(GetSegmentIndex(range.begin, segment_size_));
   if (entry == layouts_.end() || (min_request_count && entry->second.request_number <= *min_request_count))
     return false;
   const StripeMap& map = entry->second.map;
-  return IsRetired(map.layout().bases, map.GetGroup(offset), offset);
+  const uint32_t unit = map.layout().stripe_unit;
+  for (uint64_t offset = AlignDown(range.begin, unit); offset < range.end; offset += unit) {
+    if (!IsRetired(map.layout().bases, map.GetGroup(offset), offset)) return false;
+  }
+  return true;
 }
 
 void LayoutCache::InstallView(FileView view, uint64_t request_number) {

@@ -36,9 +36,9 @@ class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
   std::shared_ptr<const BaseMap> FindBaseMap(uint64_t offset);
   // The number of layout requests so far.
   uint64_t request_count() const { return request_count_; }
-  // True if a cached layout that followed at least `min_request_count` requests says that the group of the
-  // stripe unit at `offset` had none of its data.
-  bool IsUnitRetired(uint64_t offset, std::optional<uint64_t> min_request_count) const;
+  // True if a cached layout, which was requested after `min_request_count` others, says that the groups had
+  // no data in `range`. That must lie in one segment.
+  bool IsRangeRetired(ByteRange range, std::optional<uint64_t> min_request_count) const;
   // Returns kMinStripeUnit if the layout at `offset` is not cached.
   uint32_t GetStripeUnit(uint64_t offset) const;
 

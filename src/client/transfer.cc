@@ -231,7 +231,12 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
 
     const GroupId group = map->GetGroup(offset);
     const uint32_t unit = map->layout().stripe_unit;
-    const Piece piece = TakePiece(AlignDown(offset, unit) + unit);
+    // No write can tear the units of a retired range, so they need no requests of their own.
+    const uint64_t window_end =
+        std::min(AlignDown(offset, kMaxStripeUnit) + kMaxStripeUnit, waiting_.back().GetEnd());
+    const bool is_retired = !is_write_ && access_.file->base_lease.Covers({offset, window_end});
+    const uint64_t end = is_retired ? window_end : AlignDown(offset, unit) + unit;
+    const Piece piece = TakePiece(end);
     if (is_write_ && !piece.IsRetryIn(group) && !IsWritable(map->layout().bases, group, offset))
       return ReopenBase(piece, index);
     if (!MayUseHandle()) return RetryWhenConfirmed(piece);
@@ -245,7 +250,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
                                  .layout_version = map->layout().map_version},
                       .tag = tag_,
                       .offset = offset,
-                      .length = static_cast<uint32_t>(std::min(piece.length, unit - offset % unit)),
+                      .length = static_cast<uint32_t>(std::min(piece.length, end - offset)),
                       .operation_start_time = start_time_,
                       .deadline = deadline_,
                       .source = &handle.source()});

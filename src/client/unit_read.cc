@@ -56,9 +56,10 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
         done_(std::move(done)) {}
 
   void Start() {
-    if (access_.file->base_lease.MaySkipGroup(access_.handle, range_.begin)) {
+    if (access_.file->base_lease.Covers(range_)) {
       group_reply_ = StorageReply{.unwritten_ranges = {range_}};
     } else {
+      access_.file->base_lease.RecordMiss(access_.handle, range_);
       ReadGroup();
     }
     ReadBase();
@@ -122,7 +123,7 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
   // Migrated data must stay readable when both disks of its former group are lost.
   void CheckWhetherGroupIsEmpty() {
     FetchLayout([this](bool is_confirmed) {
-      if (is_confirmed && layouts_.IsUnitRetired(range_.begin, layout_request_count_)) {
+      if (is_confirmed && layouts_.IsRangeRetired(range_, layout_request_count_)) {
         group_reply_ = StorageReply{.unwritten_ranges = {range_}};
         return Advance();
       }

@@ -6,7 +6,8 @@
 namespace fairfs {
 
 // As StorageClient::Submit for a read whose layout is cached, but the reply also has the bytes of the base.
-// Fails with kStaleGeneration if the base has been replaced. See journal/base-reads.md.
+// Fails with kStaleGeneration if the base has been replaced. The range may span the units of a kMaxStripeUnit
+// that BaseLease covers. See journal/base-reads.md.
 void SubmitUnitRead(const HandleAccess& access, StorageRequest request, StorageCallback done);
 
 // Puts the parts of `base_data` that lie in `reply.unwritten_ranges` into `reply`, which answers a read of

@@ -37,6 +37,12 @@ std::optional<ServiceReceipt> AdmissionController::Admit(const RequestTag& tag, 
   return deferral;
 }
 
+bool AdmissionController::AdmitCacheHit(uint64_t bytes) {
+  if (admitted_bytes_ + bytes > max_admitted_bytes_) return false;
+  admitted_bytes_ += bytes;
+  return true;
+}
+
 std::optional<ServiceReceipt> AdmissionController::AdmitCopy(const RequestTag& tag, uint64_t bytes) {
   return ReserveOrDefer(tag, /*is_write=*/true, bytes);
 }

@@ -17,6 +17,8 @@ class AdmissionController {
 
   // Returns std::nullopt if the request is admitted, and otherwise the receipt to reply with.
   std::optional<ServiceReceipt> Admit(const RequestTag& tag, bool is_write, uint64_t bytes);
+  // For a read that needs only memory. If this returns true, Release must follow.
+  bool AdmitCacheHit(uint64_t bytes);
   // The same for the copy of a write that another disk has admitted. It needs no Release.
   std::optional<ServiceReceipt> AdmitCopy(const RequestTag& tag, uint64_t bytes);
   // Must be called once for each admitted request, with the same arguments, when it completes or fails.

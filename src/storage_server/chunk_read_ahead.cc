@@ -7,15 +7,22 @@ namespace fairfs {
 namespace {
 
 constexpr uint64_t kPieceLength = kMiB;
+constexpr uint64_t kMaxRewindDistance = 16 * kMiB;
 constexpr size_t kMaxPieceCount = 4096;  // For each job.
-// A run ends once a request elsewhere has waited this long.
-constexpr Duration kMaxDemandWait = 700ms;
+// While a request elsewhere has waited this long, a run ends at kShortRunBytes. After the second time it
+// ends at once.
+constexpr Duration kLongDemandWait = 800ms;
+constexpr Duration kMaxDemandWait = 1300ms;
+constexpr uint64_t kShortRunBytes = 4 * kMiB;
 // A run that no request waits for starts only if this much of it fits in memory.
 constexpr uint64_t kMinAnnouncedRunBytes = 12 * kMiB;
-// This part of the budget is left to runs that requests wait for.
-constexpr uint64_t kDemandReserveDivisor = 16;
-// A piece is dropped if neither it nor a neighbour has been requested for this long past its `need_time`.
+// This part of the budget is left to runs that are at most kMinWindowBytes ahead of their readers.
+constexpr uint64_t kReserveDivisor = 10;
+constexpr uint64_t kMinWindowBytes = 3 * kPieceLength;
+// A piece loses its memory if neither it nor a predecessor has been requested for this long past its
+// `need_time`. Its reader may be waiting for another disk, so for kDormantTime it can still join a run.
 constexpr Duration kPieceTimeout = 1500ms;
+constexpr Duration kDormantTime = 20s;
 
 }  // namespace
 
@@ -49,6 +56,14 @@ void ChunkReadAhead::HandleRead(const JobState& job, const ReadPlan& plan) {
     ConsumeRange(hints->second, plan.object, {plan.offset, plan.offset + plan.length});
 }
 
+bool ChunkReadAhead::IsFetched(JobId job, const ObjectId& object, uint64_t offset) const {
+  const auto hints = jobs_.find(job);
+  if (hints == jobs_.end()) return false;
+  const auto entry = hints->second.pieces.find({object, AlignDown(offset, kPieceLength)});
+  return entry != hints->second.pieces.end() && offset >= entry->second.range.begin &&
+         offset < entry->second.fetched_end;
+}
+
 void ChunkReadAhead::ConsumeRange(JobHints& hints, const ObjectId& object, ByteRange range) {
   auto entry = hints.pieces.lower_bound({object, AlignDown(range.begin, kPieceLength)});
   const auto end = hints.pieces.lower_bound({object, range.end});
@@ -71,19 +86,20 @@ std::optional<uint64_t> ChunkReadAhead::ChooseAddress(JobState& job, uint64_t ma
                                store::IsChunkObject(oldest->waiters.front()->plan.object);
   if (!is_chunk_oldest && !jobs_.contains(job.id)) return std::nullopt;
   JobHints& hints = GetHints(job);
-  const bool is_overdue =
-      oldest != nullptr && executor_.GetTime() - job.reads.GetOldestDemandTime() >= kMaxDemandWait;
-  if (!is_overdue) {
+  const Duration wait = oldest == nullptr ? 0s : executor_.GetTime() - job.reads.GetOldestDemandTime();
+  const bool is_overdue = wait >= kLongDemandWait;
+  if (hints.run && (!is_overdue || (wait < kMaxDemandWait && hints.run->length < kShortRunBytes))) {
     if (const std::optional<uint64_t> address = ContinueRun(hints, max_read_length)) return address;
   }
   hints.run.reset();
   if (!is_chunk_oldest) return std::nullopt;
-  StartDemandedRun(hints, *oldest, max_read_length);
+  StartDemandedRun(hints, *oldest, /*may_rewind=*/!is_overdue, max_read_length);
   return hints.run->address;
 }
 
 void ChunkReadAhead::AdvanceRun(const JobState& job, uint64_t end_address) {
   Run& run = *jobs_.at(job.id).run;
+  run.length += end_address - run.address;
   run.offset += end_address - std::exchange(run.address, end_address);
 }
 
@@ -93,9 +109,13 @@ std::optional<uint64_t> ChunkReadAhead::ContinueRun(JobHints& hints, uint64_t ma
   const uint64_t piece_offset = AlignDown(run.offset, kPieceLength);
   for (const uint64_t offset : {piece_offset, piece_offset + kPieceLength}) {
     const auto entry = hints.pieces.find({run.object, offset});
-    if (entry != hints.pieces.end() && entry->second.fetched_end < entry->second.range.end &&
-        HasRoom(hints, kPieceLength, run.is_demanded))
-      FetchPiece(hints, entry, max_read_length);
+    if (entry == hints.pieces.end() || entry->second.fetched_end >= entry->second.range.end) continue;
+    // On a disk with many waiting requests the cache counts as full, although their blocks take no memory
+    // yet.
+    const bool is_reader_close =
+        run.is_demanded && !hints.pieces.contains({run.object, offset - kMinWindowBytes});
+    if (!is_reader_close && !HasRoom(hints, kPieceLength)) continue;
+    if (ReclaimMemory(run.object)) FetchPiece(hints, entry, max_read_length);
   }
   // Passing over a short gap is quicker than a seek.
   const Chunk* next = hints.job->reads.FindQueued({run.address, kPieceLength});
@@ -104,31 +124,31 @@ std::optional<uint64_t> ChunkReadAhead::ContinueRun(JobHints& hints, uint64_t ma
   return next->range.address;
 }
 
-void ChunkReadAhead::StartDemandedRun(JobHints& hints, const Chunk& chunk, uint64_t max_read_length) {
+// The first of many interleaved readers may be anywhere in their cell, so the run starts further back.
+void ChunkReadAhead::StartDemandedRun(JobHints& hints, const Chunk& chunk, bool may_rewind,
+                                      uint64_t max_read_length) {
   const ReadPlan& plan = chunk.waiters.front()->plan;
-  const PlannedExtent& first = plan.extents.front();
-  hints.run = {plan.object, first.extent.offset + (chunk.range.address - first.blocks.address),
-               chunk.range.address,
-               /*is_demanded=*/true};
-  // The first of many interleaved readers may be anywhere in the announced range.
-  auto entry = hints.pieces.upper_bound({plan.object, plan.offset});
-  auto start = hints.pieces.end();
-  for (uint64_t offset = AlignDown(plan.offset, kPieceLength); entry != hints.pieces.begin();
-       offset -= kPieceLength) {
-    --entry;
-    if (entry->first != PieceKey(plan.object, offset) || entry->second.fetched_end >= entry->second.range.end)
+  // The extents of a piece may lie in two zones.
+  const PlannedExtent& first = *std::ranges::find_if(plan.extents, [&](const PlannedExtent& planned) {
+    return &planned == &plan.extents.back() ||
+           (chunk.end() > planned.blocks.address &&
+            chunk.range.address < planned.blocks.address + planned.blocks.length);
+  });
+  const uint64_t address = chunk.range.address;
+  const uint64_t offset = first.extent.offset + (address - first.blocks.address);
+  uint64_t distance = 0;
+  for (uint64_t step = offset % kPieceLength;
+       may_rewind && step <= std::min({offset, address, kMaxRewindDistance}); step += kPieceLength) {
+    const auto entry = hints.pieces.find({plan.object, offset - step});
+    const bool is_unfetched =
+        entry != hints.pieces.end() && entry->second.fetched_end < entry->second.range.end;
+    if (!hints.job->reads.FindQueued({address - step, kPieceLength}) &&
+        !(is_unfetched && HasRoom(hints, step)))
       break;
-    start = entry;
+    distance = step;
   }
-  if (start == hints.pieces.end() || start->second.fetched_end >= plan.offset ||
-      executor_.GetTime() - hints.job->reads.GetOldestDemandTime() >= kMaxDemandWait ||
-      !HasRoom(hints, plan.offset - start->second.fetched_end, /*is_demanded=*/true))
-    return;
-  const uint64_t offset = start->second.fetched_end;
-  const std::optional<uint64_t> address = FetchPiece(hints, start, max_read_length);
-  if (const Chunk* next = address ? hints.job->reads.FindQueued({*address, kPieceLength}) : nullptr)
-    hints.run = {plan.object, offset + (next->range.address - *address), next->range.address,
-                 /*is_demanded=*/true};
+  hints.run = {plan.object, offset - distance, address - distance, /*is_demanded=*/true};
+  ContinueRun(hints, max_read_length);
 }
 
 bool ChunkReadAhead::StartAnnouncedRun(JobHints& hints, uint64_t max_read_length) {
@@ -141,7 +161,7 @@ bool ChunkReadAhead::StartAnnouncedRun(JobHints& hints, uint64_t max_read_length
                             next->first == PieceKey(key.first, key.second + length);
          ++next)
       length += kPieceLength;
-    if (!HasRoom(hints, length, /*is_demanded=*/false) || !cache_.MakeRoom(kPieceLength)) return false;
+    if (!HasRoom(hints, length)) return false;
     const uint64_t offset = entry->second.fetched_end;
     const std::optional<uint64_t> address = FetchPiece(hints, entry, max_read_length);
     if (!address || hints.job->reads.FindQueued({*address, kPieceLength}) == nullptr) continue;
@@ -159,16 +179,32 @@ void ChunkReadAhead::RefillQueues(uint64_t max_read_length, std::vector<JobState
   }
 }
 
-bool ChunkReadAhead::HasRoom(const JobHints& hints, uint64_t length, bool is_demanded) const {
-  const uint64_t reserve = is_demanded ? 0 : budget_bytes_ / kDemandReserveDivisor;
+bool ChunkReadAhead::ReclaimMemory(const ObjectId& spared_object) {
+  while (pinned_bytes_ + kPieceLength > budget_bytes_) {
+    JobHints& hints =
+        std::ranges::max_element(jobs_, {}, [](const auto& job) { return job.second.pinned_bytes; })->second;
+    auto victim = hints.pieces.end();
+    for (auto entry = hints.pieces.begin(); entry != hints.pieces.end(); ++entry) {
+      if (entry->second.pinned_bytes != 0 && entry->first.first != spared_object &&
+          (victim == hints.pieces.end() || entry->second.need_time >= victim->second.need_time))
+        victim = entry;
+    }
+    if (victim == hints.pieces.end()) return false;
+    UnpinPiece(hints, victim);
+  }
+  return true;
+}
+
+bool ChunkReadAhead::HasRoom(const JobHints& hints, uint64_t length) {
+  const uint64_t reserve = budget_bytes_ / kReserveDivisor;
   return pinned_bytes_ + length + reserve <= budget_bytes_ &&
-         hints.pinned_bytes + length + reserve <= std::max(budget_bytes_ / jobs_.size(), budget_bytes_ / 8);
+         hints.pinned_bytes + length + reserve <= std::max(budget_bytes_ / jobs_.size(), budget_bytes_ / 4) &&
+         cache_.MakeRoom(kPieceLength);
 }
 
 std::optional<uint64_t> ChunkReadAhead::FetchPiece(JobHints& hints, PieceMap::iterator entry,
                                                    uint64_t max_read_length) {
   Piece& piece = entry->second;
-  if (!cache_.MakeRoom(kPieceLength)) return std::nullopt;
   const uint64_t length = piece.range.end - piece.fetched_end;
   const std::optional<ReadPlan> plan = store_.PlanRead(entry->first.first, piece.fetched_end, length);
   if (!plan || CountDataBytes(*plan) != length ||
@@ -192,13 +228,19 @@ std::optional<uint64_t> ChunkReadAhead::FetchPiece(JobHints& hints, PieceMap::it
   return plan->extents.front().blocks.address;
 }
 
-ChunkReadAhead::PieceMap::iterator ChunkReadAhead::ReleasePiece(JobHints& hints, PieceMap::iterator entry) {
-  const Piece& piece = entry->second;
-  cache_.Unpin(piece.chunks);
+void ChunkReadAhead::UnpinPiece(JobHints& hints, PieceMap::iterator entry) {
+  Piece& piece = entry->second;
+  cache_.Unpin(std::exchange(piece.chunks, {}));
+  piece.zone_pins.clear();
+  piece.fetched_end = piece.range.begin;
   hints.pinned_bytes -= piece.pinned_bytes;
   pinned_bytes_ -= piece.pinned_bytes;
-  unused_bytes_ += std::min(piece.unread_bytes, piece.pinned_bytes);
+  unused_bytes_ += std::min(piece.unread_bytes, std::exchange(piece.pinned_bytes, 0));
   hints.unfetched_pieces.erase({piece.need_time, entry->first});
+}
+
+ChunkReadAhead::PieceMap::iterator ChunkReadAhead::ReleasePiece(JobHints& hints, PieceMap::iterator entry) {
+  UnpinPiece(hints, entry);
   return hints.pieces.erase(entry);
 }
 
@@ -211,7 +253,10 @@ void ChunkReadAhead::ExpireHints() {
     for (auto entry = hints.pieces.begin(); entry != hints.pieces.end();) {
       Piece& piece = entry->second;
       if (entry->first != successor && now >= piece.expiry_time) {
-        entry = ReleasePiece(hints, entry);
+        const bool is_dropped =
+            now >= piece.expiry_time + kDormantTime || hints.pieces.size() > kMaxPieceCount / 2;
+        UnpinPiece(hints, entry);
+        entry = is_dropped ? hints.pieces.erase(entry) : std::next(entry);
         continue;
       }
       if (std::ranges::all_of(piece.chunks,

@@ -27,6 +27,8 @@ class ChunkReadAhead {
   void AddHint(JobState& job, const ChunkHint& hint);
   // Reports a request for a chunk, after its own blocks have been pinned.
   void HandleRead(const JobState& job, const ReadPlan& plan);
+  // True if a run of `job` has taken memory for the byte at `offset`.
+  bool IsFetched(JobId job, const ObjectId& object, uint64_t offset) const;
   // Returns the address of the queued blocks that `job` should read next, unless they are not part of a run.
   std::optional<uint64_t> ChooseAddress(JobState& job, uint64_t max_read_length);
   // Reports that `job` has submitted a read from that address up to `end_address`.
@@ -59,6 +61,7 @@ class ChunkReadAhead {
     uint64_t offset = 0;  // Of the next read, which is at `address`.
     uint64_t address = 0;
     bool is_demanded = false;  // A request has waited for it.
+    uint64_t length = 0;
   };
 
   struct JobHints {
@@ -74,11 +77,15 @@ class ChunkReadAhead {
   void ConsumeRange(JobHints& hints, const ObjectId& object, ByteRange range);
   // Returns the address of the next blocks of the run, which it has queued if necessary.
   std::optional<uint64_t> ContinueRun(JobHints& hints, uint64_t max_read_length);
-  void StartDemandedRun(JobHints& hints, const Chunk& chunk, uint64_t max_read_length);
+  void StartDemandedRun(JobHints& hints, const Chunk& chunk, bool may_rewind, uint64_t max_read_length);
   bool StartAnnouncedRun(JobHints& hints, uint64_t max_read_length);
-  bool HasRoom(const JobHints& hints, uint64_t length, bool is_demanded) const;
-  // Queues the rest of a piece. Returns its address, unless it has released the piece or memory is short.
+  // Unpins the pieces that are needed last until another fits in the budget. Returns false if it cannot.
+  bool ReclaimMemory(const ObjectId& spared_object);
+  bool HasRoom(const JobHints& hints, uint64_t length);
+  // Queues the rest of a piece. Returns its address, unless it has released the piece.
   std::optional<uint64_t> FetchPiece(JobHints& hints, PieceMap::iterator entry, uint64_t max_read_length);
+  // Only a run that reaches the piece fetches it again.
+  void UnpinPiece(JobHints& hints, PieceMap::iterator entry);
   PieceMap::iterator ReleasePiece(JobHints& hints, PieceMap::iterator entry);
 
   Executor& executor_;

@@ -2,6 +2,7 @@
 
 #include "common/checksum.h"
 #include "protocol/extent_messages.h"
+#include "store/chunk_index.h"
 
 namespace fairfs {
 namespace {
@@ -68,8 +69,13 @@ void ChunkReadService::ReadChunk(const ReadChunkRequest& request, ReplyCallback<
   }
   const RequestTag& tag = request.tag;
   const uint64_t size = std::min<uint64_t>(request.length, kMaxPieceLength);
-  if (const auto deferral = disk.admission().Admit(tag, /*is_write=*/false, size))
-    return done(WithPayload<ReadChunkReply>{{*deferral}});
+  // A run stalls if the reads of its data, which need no more disk time, are deferred.
+  const bool is_fetched = disk.engine()->chunk_read_ahead().IsFetched(
+      tag.job, store::GetChunkObject(request.chunk), store::kChunkDataOffset + request.offset);
+  if (!is_fetched || !disk.admission().AdmitCacheHit(size)) {
+    if (const auto deferral = disk.admission().Admit(tag, /*is_write=*/false, size))
+      return done(WithPayload<ReadChunkReply>{{*deferral}});
+  }
   auto finish = [this, &disk, id = request.chunk, tag, size, start_time = executor_.GetTime(),
                  done = std::move(done)](Result<WithPayload<ReadChunkReply>> reply) mutable {
     if (!reply) disk.HandleChunkError(id, reply.error());

@@ -7,6 +7,8 @@ namespace {
 
 // A write that continues the previous one overtakes only those that arrived less than this much earlier.
 constexpr Duration kMaxOvertakenAge = 500ms;
+// A flush waits this long for others, and up to twice as long for the end of a run.
+constexpr Duration kFlushDelay = 100ms;
 
 // The pieces of several chunks arrive interleaved, and a seek for each would take most of the disk's time.
 auto ChooseWrite(JobState& job) {
@@ -21,7 +23,38 @@ auto ChooseWrite(JobState& job) {
 
 }  // namespace
 
-Service DirectWriter::ServeJob(JobState& job) {
+void DirectWriter::Submit(JobState& job, DirectWrite write) {
+  job.direct_write_bytes += write.data.size();
+  const auto owned = std::make_shared<DirectWrite>(std::move(write));
+  owned->data.empty() ? job.direct_flushes.push_back(owned) : job.direct_writes.push_back(owned);
+}
+
+TimePoint DirectWriter::GetOldestArrivalTime(const JobState& job) {
+  return std::min(job.direct_writes.empty() ? TimePoint::max() : job.direct_writes.front()->arrival_time,
+                  job.direct_flushes.empty() ? TimePoint::max() : job.direct_flushes.front()->arrival_time);
+}
+
+bool DirectWriter::IsInRun(JobState& job) const {
+  if (job.direct_writes.empty()) return false;
+  const DirectWrite& write = **ChooseWrite(job);
+  return write.address + write.submitted_bytes == pipeline_.GetHeadAddress();
+}
+
+Service DirectWriter::SubmitFlush(JobState& job) {
+  device_.Flush([this, flushes = std::exchange(job.direct_flushes, {}),
+                 id = pipeline_.GetNextId()](const Result<void>& result) {
+    pipeline_.EndOperation(id);
+    for (const auto& flush : flushes) flush->done(result);
+    on_completion_();
+  });
+  return {0, pipeline_.BeginOperation(DevicePipeline::Kind::kFlush, {})};
+}
+
+Service DirectWriter::ServeJob(JobState& job, TimePoint now) {
+  if (!job.direct_flushes.empty() &&
+      (job.direct_writes.empty() ||
+       now - job.direct_flushes.front()->arrival_time >= (IsInRun(job) ? 2 : 1) * kFlushDelay))
+    return SubmitFlush(job);
   const auto position = ChooseWrite(job);
   // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): outlives the erasure of `position`.
   const std::shared_ptr<DirectWrite> write = *position;
@@ -29,6 +62,7 @@ Service DirectWriter::ServeJob(JobState& job) {
   const DiskRange range{write->address + offset,
                         std::min(write->data.size() - offset, pipeline_.GetSliceLength(options_.slice_time))};
   write->submitted_bytes += range.length;
+  job.direct_write_bytes -= range.length;
   job.direct_write_end = range.address + range.length;
   device_.Write(range.address, write->data.Slice(offset, range.length), TrackOperation(write));
   Service service{range.length, pipeline_.BeginOperation(DevicePipeline::Kind::kWrite, range)};

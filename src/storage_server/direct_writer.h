@@ -13,10 +13,17 @@ class DirectWriter {
                Task on_completion)
       : device_(device), pipeline_(pipeline), options_(options), on_completion_(std::move(on_completion)) {}
 
+  static void Submit(JobState& job, DirectWrite write);
+  // Requires JobState::HasDirectWork.
+  static TimePoint GetOldestArrivalTime(const JobState& job);
+  // True if the job's next direct write needs no seek.
+  bool IsInRun(JobState& job) const;
   // Submits a slice of one of the job's direct writes, and after its last slice the flush that it asks for.
-  Service ServeJob(JobState& job);
+  // Or submits one flush for all its `direct_flushes`.
+  Service ServeJob(JobState& job, TimePoint now);
 
  private:
+  Service SubmitFlush(JobState& job);
   // Returns the callback for the next operation that the pipeline begins.
   Callback<void> TrackOperation(const std::shared_ptr<DirectWrite>& write);
 

@@ -41,6 +41,40 @@ TEST(DirectWriterTest, InterleavedPiecesOfChunksAreWrittenInLongRuns) {
   EXPECT_GT(fraction, 0.75);
 }
 
+// The job always has 128 pieces queued, which take 0.6 s.
+TEST(DirectWriterTest, SealsAndShortReadsOfAJobDoNotWaitForItsOtherPieces) {
+  constexpr JobId kJob = MakeJobId("ocean");
+  ManualExecutor executor;
+  EngineFixture fixture(executor, std::make_shared<SparseDevice>(executor, 64 * kGiB),
+                        {210 * kMiB, 8ms, 8330us, 8330us}, {});
+  const Buffer piece = Buffer::CopyFrom(std::string(kMaxPieceLength, '\0'));
+  const std::vector<uint32_t> checksums = ComputeBlockChecksums(piece.view());
+  ChunkStore& chunks = fixture.engine().GetStore().GetChunks();
+  const auto short_chunk = chunks.CreateChunk(DescribeTestChunk(1, kMiB), kJob, 0).value();
+  ASSERT_OK(WaitForResult<void>(
+      executor, [&](auto done) { short_chunk->WritePiece(0, piece, checksums, std::move(done)); }));
+  const auto long_chunk = chunks.CreateChunk(DescribeTestChunk(2, kGiB), kJob, 0).value();
+  uint64_t offset = 0;
+  std::function<void()> write_piece = [&] {
+    if (offset == kGiB) return;
+    long_chunk->WritePiece(std::exchange(offset, offset + kMiB), piece, checksums,
+                           [&](const Result<void>&) { write_piece(); });
+  };
+  for (int count = 0; count < 128; ++count) write_piece();
+  executor.RunFor(1s);
+
+  TimePoint start_time = executor.GetTime();
+  ASSERT_OK(WaitForResult<void>(executor, [&](auto done) { short_chunk->Seal(std::move(done)); }));
+  EXPECT_LT(executor.GetTime() - start_time, 500ms);
+  executor.RunFor(100ms);
+  start_time = executor.GetTime();
+  ASSERT_OK(WaitForResult<Buffer>(executor, [&](auto done) {
+    fixture.engine().ScheduleRead(kJob, {kGiB, 4096}, std::move(done));
+  }));
+  EXPECT_LT(executor.GetTime() - start_time, 50ms);
+  EXPECT_LT(offset, kGiB);
+}
+
 // On a full disk the cleaner frees a zone only gradually. Overwrites must neither take all of that, nor wait
 // for the whole zone.
 TEST(DirectWriterTest, ChunksAndOverwritesShareWhatTheCleanerFrees) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "scheduler/job_weights.h"
+
 namespace fairfs {
 namespace {
 
@@ -128,8 +130,7 @@ void DiskEngine::ScheduleRead(JobId job_id, DiskRange range, Callback<Buffer> do
 void DiskEngine::ScheduleWrite(JobId job_id, uint64_t address, Buffer data, Durability durability,
                                Callback<void> done) {
   JobState& job = GetJob(job_id);
-  job.direct_writes.push_back(std::make_shared<DirectWrite>(
-      DirectWrite{address, std::move(data), durability, executor_.GetTime(), std::move(done)}));
+  DirectWriter::Submit(job, {address, std::move(data), durability, executor_.GetTime(), std::move(done)});
   UpdateBacklog(job);
   RequestDispatch();
 }
@@ -181,14 +182,15 @@ void DiskEngine::UpdateBacklog(JobState& job) {
     const QueuedWrite& write = job.writes.GetLowestKeyWrite();
     backlog = {job.writes.GetOldestArrivalTime(), write.ordering_key, write.fragment_count};
   }
-  if (!backlog && !job.direct_writes.empty())
-    backlog = {.oldest_arrival_time = job.direct_writes.front()->arrival_time};
+  if (job.HasDirectWork() && (!backlog || (job.id != kCleanJob && DirectWriter::GetOldestArrivalTime(job) <
+                                                                      backlog->oldest_arrival_time)))
+    backlog = {.oldest_arrival_time = DirectWriter::GetOldestArrivalTime(job)};
   if (backlog) {
     backlog->write_bytes = writer_.CanServe(job) ? job.writes.queued_bytes() : 0;
-    backlog->read_bytes = job.pending_read_bytes;
+    backlog->read_bytes = job.pending_read_bytes + (IsSystemJob(job.id) ? 0 : job.direct_write_bytes);
     backlog->read_count = job.pending_read_count;
-    backlog->is_short = job.direct_writes.empty() && job.writes.queued_bytes() <= kMaxShortReadBytes &&
-                        HasOnlyShortReads(job);
+    backlog->is_short =
+        !job.HasDirectWork() && job.writes.queued_bytes() <= kMaxShortReadBytes && HasOnlyShortReads(job);
   }
   if (backlog || job.is_backlogged) fair_queue_.SetBacklog(job.id, backlog);
   job.is_backlogged = backlog.has_value();
@@ -232,11 +234,13 @@ std::optional<TimePoint> DiskEngine::SubmitNextOperation() {
   }
   job.turn_reason = pick.reason;
   if (pick.is_interrupting_reads) pipeline_.ExpectPreemption();
-  if (!job.direct_writes.empty()) {
+  if (ChooseDirectWriting(job)) {
     if (writer_.MustCommitBeforeRead(/*is_short=*/false)) {
       writer_.ContinueCommit();
     } else {
-      ChargeJob(job, /*is_write=*/false, direct_writer_.ServeJob(job));  // It leaves the log, as a read does.
+      const Service service = direct_writer_.ServeJob(job, executor_.GetTime());
+      job.direct_write_lead = std::min(job.direct_write_lead + service.device_time, GetDirectionTime());
+      ChargeJob(job, /*is_write=*/false, service);  // It leaves the log, as a read does.
     }
     return std::nullopt;
   }
@@ -246,7 +250,9 @@ std::optional<TimePoint> DiskEngine::SubmitNextOperation() {
   } else if (is_reading ? writer_.MustCommitBeforeRead(HasOnlyShortReads(job)) : writer_.IsBehind()) {
     writer_.ContinueCommit();
   } else {
-    ChargeJob(job, !is_reading, is_reading ? reader_.ServeJob(job) : writer_.ServeJob(job));
+    const Service service = is_reading ? reader_.ServeJob(job) : writer_.ServeJob(job);
+    job.direct_write_lead = std::max(job.direct_write_lead - service.device_time, -GetDirectionTime());
+    ChargeJob(job, !is_reading, service);
   }
   return std::nullopt;
 }
@@ -299,11 +305,34 @@ void DiskEngine::Dispatch() {
   SetTimer(*wake_time);
 }
 
+Duration DiskEngine::GetDirectionTime() const { return kDirectionSeekCount * pipeline_.GetSeekTime(); }
+
+bool DiskEngine::ChooseDirectWriting(JobState& job) {
+  const bool has_other_work = job.reads.HasChunks() || writer_.CanServe(job);
+  if (!job.HasDirectWork() || !has_other_work || job.id == kCleanJob || job.id == kUrgentJob) {
+    job.is_writing_directly = job.HasDirectWork();
+  } else if (job.is_writing_directly) {
+    // A short read does not wait for the job's own migration, and a seal only for the end of a run.
+    const bool has_short_read = job.reads.HasChunks() && HasOnlyShortReads(job);
+    const Duration wait =
+        executor_.GetTime() -
+        std::min(job.reads.GetOldestDemandTime(),
+                 writer_.CanServe(job) ? job.writes.GetOldestArrivalTime() : executor_.GetTime());
+    const bool is_due = has_short_read ? job.direct_write_lead > 0s
+                                       : job.direct_write_lead >= GetDirectionTime() &&
+                                             (!direct_writer_.IsInRun(job) || wait >= GetDirectionTime());
+    job.is_writing_directly = !is_due;
+  } else {
+    job.is_writing_directly = job.direct_write_lead <= -GetDirectionTime();
+  }
+  return job.is_writing_directly;
+}
+
 bool DiskEngine::ChooseReading(JobState& job) {
   const bool has_reads = job.reads.HasChunks();
   bool is_reading = has_reads;
   if (has_reads && writer_.CanServe(job)) {
-    const bool is_turn_over = job.direction_time >= kDirectionSeekCount * pipeline_.GetSeekTime();
+    const bool is_turn_over = job.direction_time >= GetDirectionTime();
     is_reading = job.IsSorted(options_) ? job.is_reading != is_turn_over
                                         : job.reads.GetOldestDemandTime() < job.writes.GetOldestArrivalTime();
   }

@@ -33,6 +33,7 @@ class DiskEngine final : public ReplicaStorage, public StoreScheduler {
   const TurnCounters& GetTurnCounters() const { return fair_queue_.counters(); }
   const DevicePipeline& pipeline() const { return pipeline_; }
   void SetSlowdownHandler(Task handler) { pipeline_.SetSlowdownHandler(std::move(handler)); }
+  const ChunkReadAhead& chunk_read_ahead() const { return reader_.chunk_read_ahead(); }
   void AddChunkHint(JobId job, const ChunkHint& hint);
 
   Store& GetStore() override;
@@ -61,6 +62,8 @@ class DiskEngine final : public ReplicaStorage, public StoreScheduler {
   void Dispatch();
   // Submits the next operation. If there is none, returns the time to try again, or TimePoint::max().
   std::optional<TimePoint> SubmitNextOperation();
+  Duration GetDirectionTime() const;
+  bool ChooseDirectWriting(JobState& job);
   bool ChooseReading(JobState& job);
   // Serves the cache hits that are within the job's share, which need not wait for the device.
   void ServeDueCacheHits(JobState& job);

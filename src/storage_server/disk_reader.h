@@ -50,6 +50,7 @@ class DiskReader {
 
   ReadCache& cache() { return cache_; }
   ReadAhead& read_ahead() { return read_ahead_; }
+  const ChunkReadAhead& chunk_read_ahead() const { return chunk_read_ahead_; }
   void AddCounters(DiskCounters& counters) const;
 
  private:

@@ -25,8 +25,13 @@ struct JobState {
   JobId id;
   WriteQueue writes;
   ReadQueue reads;
-  std::list<std::shared_ptr<DirectWrite>> direct_writes;  // In order of arrival.
-  uint64_t direct_write_end = 0;                          // The address after its latest slice.
+  std::list<std::shared_ptr<DirectWrite>> direct_writes;     // In order of arrival.
+  uint64_t direct_write_end = 0;                             // The address after its latest slice.
+  uint64_t direct_write_bytes = 0;                           // Of `direct_writes`, not yet submitted.
+  std::vector<std::shared_ptr<DirectWrite>> direct_flushes;  // Those without data, in order of arrival.
+  // A job with other work alternates between that and its direct writes. This is their lead in device time.
+  Duration direct_write_lead{};
+  bool is_writing_directly = false;
   // Requests whose data is in memory but has not been charged. In order of arrival. They use no device time.
   std::deque<PendingRead*> cache_hits;
   // The reads that have not completed.
@@ -46,6 +51,7 @@ struct JobState {
   uint64_t last_read_cost = 0;
   Duration unreported_latency{};  // For Slice::latency.
 
+  bool HasDirectWork() const { return !direct_writes.empty() || !direct_flushes.empty(); }
   bool IsSorted(const DiskEngineOptions& options) const {
     return options.is_sorting_enabled && turn_reason != TurnReason::kDeadline;
   }

@@ -22,8 +22,8 @@ Buffer AlignForDevice(Buffer data) {
 
 // A chunk that has not been sealed. It exists only in memory, as long as its writer or one of its operations.
 //
-// Its image is the data and then the description, each padded to whole blocks. The pieces are written without
-// a flush. The seal writes the description, flushes, and only then appends the log entry that refers to the
+// Its image is the data and then the description, each padded to whole blocks. They are written without
+// a flush. The seal flushes, and only then appends the log entry that refers to the
 // image.
 class OpenChunk : public std::enable_shared_from_this<OpenChunk> {
  public:
@@ -52,13 +52,11 @@ class OpenChunk : public std::enable_shared_from_this<OpenChunk> {
     data = AlignForDevice(std::move(data));
     if (Result<void> accepted = AcceptPiece(offset, data.view().substr(0, length), checksums); !accepted)
       return PostResult(std::move(done), std::move(accepted));
-    ++pending_piece_count_;
-    WriteImage(shared_from_this(), offset, std::move(data), Durability::kVolatile,
-               [this, done = std::move(done)](Result<void> result) mutable {
-                 if (!result && !result_) result_ = result;
-                 if (--pending_piece_count_ == 0 && !seal_waiters_.empty()) WriteSeal(shared_from_this());
-                 PostResult(std::move(done), std::move(result));
-               });
+    WritePart(offset, std::move(data), std::move(done));
+    // The description follows the last piece on the disk, so it needs no seek now.
+    if (offset + length == length_)
+      WritePart(GetDescriptionOffset(), AlignForDevice(Buffer::CopyFrom(description_)),
+                [](const Result<void>&) {});
   }
 
   void Seal(Callback<void> done) {
@@ -87,6 +85,16 @@ class OpenChunk : public std::enable_shared_from_this<OpenChunk> {
   void PostResult(Callback<void> done, Result<void> result) {
     context_.store.executor.Post(context_.store.lifetime.Guard(
         [done = std::move(done), result = std::move(result)]() mutable { done(std::move(result)); }));
+  }
+
+  void WritePart(uint64_t image_offset, Buffer data, Callback<void> done) {
+    ++pending_piece_count_;
+    WriteImage(shared_from_this(), image_offset, std::move(data),
+               [this, done = std::move(done)](Result<void> result) mutable {
+                 if (!result && !result_) result_ = result;
+                 if (--pending_piece_count_ == 0 && !seal_waiters_.empty()) WriteSeal(shared_from_this());
+                 PostResult(std::move(done), std::move(result));
+               });
   }
 
   auto WaitForSpace() {
@@ -139,8 +147,7 @@ class OpenChunk : public std::enable_shared_from_this<OpenChunk> {
     return {allocation.range.address + allocation.range.length - (end - image_offset), end - image_offset};
   }
 
-  Coroutine WriteImage([[maybe_unused]] Owner owner, uint64_t offset, Buffer data, Durability durability,
-                       Callback<void> done) {
+  Coroutine WriteImage([[maybe_unused]] Owner owner, uint64_t offset, Buffer data, Callback<void> done) {
     Result<bool> is_allocated = AllocateImage(offset + data.size());
     for (; is_allocated && !*is_allocated; is_allocated = AllocateImage(offset + data.size()))
       co_await WaitForSpace();
@@ -149,7 +156,7 @@ class OpenChunk : public std::enable_shared_from_this<OpenChunk> {
       const DiskRange range = LocateImage(offset + position);
       const Buffer part = data.Slice(position, std::min(range.length, data.size() - position));
       const Result<void> written = co_await AwaitCallback<void>([&](auto resume) {
-        context_.store.scheduler->ScheduleWrite(job_, range.address, part, durability,
+        context_.store.scheduler->ScheduleWrite(job_, range.address, part, Durability::kVolatile,
                                                 context_.store.lifetime.Guard(std::move(resume)));
       });
       if (!written) {
@@ -198,13 +205,14 @@ class OpenChunk : public std::enable_shared_from_this<OpenChunk> {
     context_.space.NotifyRecordAppended(0, context_.log.head_position() - start_position);
   }
 
-  Coroutine WriteSeal(Owner owner) {
+  Coroutine WriteSeal([[maybe_unused]] Owner owner) {
     Result<void> result = result_.value_or(Result<void>());
     if (result) {
       result = co_await AwaitCallback<void>([&](auto resume) {
-        WriteImage(owner, GetDescriptionOffset(), AlignForDevice(Buffer::CopyFrom(description_)),
-                   Durability::kFlushed, std::move(resume));
+        context_.store.scheduler->ScheduleWrite(job_, 0, Buffer(), Durability::kFlushed,
+                                                context_.store.lifetime.Guard(std::move(resume)));
       });
+      if (!result) context_.log.SetFailure(result.error());
     }
     while (result) {
       co_await AwaitTask([&](Task resume) {

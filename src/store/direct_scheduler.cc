@@ -13,6 +13,7 @@ void DirectScheduler::ScheduleRead(JobId /*job*/, DiskRange range, Callback<Buff
 
 void DirectScheduler::ScheduleWrite(JobId /*job*/, uint64_t address, Buffer data, Durability durability,
                                     Callback<void> done) {
+  if (data.empty()) return device_.Flush(std::move(done));
   device_.Write(address, std::move(data),
                 lifetime_.Guard([this, durability, done = std::move(done)](Result<void> result) mutable {
                   if (!result || durability == Durability::kVolatile) return done(std::move(result));

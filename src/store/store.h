@@ -71,7 +71,8 @@ class StoreScheduler {
 
   // Reads `range`, which need not be aligned, in `job`'s turn.
   virtual void ScheduleRead(JobId job, DiskRange range, Callback<Buffer> done) = 0;
-  // Writes the aligned `data` outside the log in `job`'s turns. Writes may be reordered.
+  // Writes the aligned `data` outside the log in `job`'s turns. Writes may be reordered. With empty `data` it
+  // only flushes, perhaps together with other such calls.
   virtual void ScheduleWrite(JobId job, uint64_t address, Buffer data, Durability durability,
                              Callback<void> done) = 0;
   // Runs `append`, which appends about `size` bytes to the log, in `job`'s turn. The scheduler then

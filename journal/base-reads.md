@@ -1,0 +1,52 @@
+# Reading bases: merging, decoding, hints and runs
+
+A migrated file must read back at 70% of its disks' rate, with any rank count and pattern, and with two servers lost. A blocking reader of 1 MiB pieces
+pays a seek for each, and 300 interleaved ranks have only 19 MiB in flight. [The formats](chunk-formats.md) predicted both.
+
+## Merging and decoding
+
+- A read asks its group and its base at once, and fills the group's unwritten ranges from the base. It does not wait for the base if the group has every byte.
+- The reply does not list the holes of truncations. A zero that may be one counts as a hole, which at worst makes the read wait for the settled size.
+- Chunks are immutable, so any k members decode right data. The layout is therefore fetched only when decoding fails, and not at each `kNotFound`.
+- `EIO` needs more than m lost members, and a map and a layout, both requested afterwards, with the same set and base. Otherwise the base may only have been replaced.
+- A dead server looks like a restarting one. A disk counts as lost after 30 s down, but not while most disks are down, so a restart of the cluster only delays reads.
+- A hedge costs k reads, and a healthy disk may spend 0.8 s on the runs of others. So a bulk read hedges after 1.2 s of silence, and a small one after 0.1 s or more.
+- Under a contents lease, [retired](retirement.md) ranges skip their groups and are read in whole mebibytes, not in stripe units.
+
+## Hints and runs
+
+| Option | Verdict |
+| --- | --- |
+| Read ahead into the client | Not built. It cannot serve interleaved ranks, whose cells belong to many clients |
+| Let the server detect streams | Not built. The next cell is on another disk, and only clients have the layout |
+| **Clients announce ranges, and each disk reads them in runs** | One mechanism for both patterns, and for the sources of a degraded read |
+
+Interleaved ranks do not coordinate. A hash picks one byte of each cell, and the rank that will read that byte announces the cell.
+A run takes memory only as it advances, so seven blocking readers of 16 MiB cells cost seven seeks in a cache of 64 MiB.
+
+Each row adds to those above it. The figures are MiB/s on 12 nearline disks in virtual time (`workload_model ... plant_bases=true`), with the start, from single runs of 8 to 20 s.
+
+| Change | 50 segmented ranks | 300 interleaved ranks |
+| --- | --- | --- |
+| Hints and runs | 1,209 | 1,774 |
+| A run with a close reader ignores a cache that only queued requests fill | 1,353 | 1,766 |
+| An expired hint loses its memory but can still join a run | 1,525 | 1,766 |
+| A run starts at the beginning of its cell, not at the oldest request | 1,498 | 2,103 |
+| Such a run may evict announced data (10 s, so more of the collapse shows) | 1,345 | |
+| Whole mebibytes; from here on with flash, which doubles the chunks to 32 MiB | 1,723 | |
+| Reads of fetched data are never deferred or paced, and late runs keep 4 MiB | 1,905 | 2,110 |
+
+**The wrong guess** was that the segmented rate follows from the cell size. It fell from 1,900 to 750 MiB/s within six seconds, because every limit that shortens runs is
+a positive feedback: a disk with more waiting ranks seeks more, and so gathers more ranks. Admission was the least obvious one. It deferred the next read
+of the very rank whose run was in progress.
+
+## Uploads
+
+A job's seals and reads used to wait behind all its uploads. They now alternate with them, and a short read goes first. The description is written with the last piece,
+and seals share a flush. These gains were not measured apart.
+
+## Not done
+
+- A degraded stream reads the sibling cells again for decoding, although it has just read them or is about to. Keeping them in the client would halve the load.
+- Cells that were announced before a disk failed are decoded without hints. With two servers lost, the rate is about 280 MiB/s for 4 s, and then about 800.
+- A segment of 256 MiB gives chunks of 32 MiB, so each seal and index page serves half the data that the formats assumed.

@@ -1,0 +1,172 @@
+// Reads of migrated files by the production client, with failed, slow and unreachable disks.
+#include "client/chunk_reader.h"
+#include "simulation/migrated_file_fixture.h"
+
+namespace fairfs {
+namespace {
+
+constexpr uint64_t kFileSize = 3 * kMiB + 1234;
+constexpr uint64_t kReadSize = 64 * kKiB;
+
+class BaseReadTest : public MigratedFileFixture {
+ protected:
+  void StartWithMigratedFile(uint64_t seed = 1, ErasureCode code = {2, 2}) {
+    StartCluster(seed, code);
+    data_ = MakeData(kFileSize, seed);
+    PutFile(data_);
+    Migrate();
+    cluster_->network().InterceptOutgoing([this](const InterceptedCall& call) {
+      if (call.host.starts_with("user")) ++call_counts_[call.request.type];
+    });
+  }
+
+  // Returns the longest latency.
+  Duration ReadSequentially(const File& file) {
+    Duration max_latency{};
+    for (uint64_t offset = 0; offset < data_.size(); offset += kReadSize) {
+      const TimePoint start_time = cluster_->scheduler().GetTime();
+      const Result<std::string> bytes = Read(file, offset, kReadSize);
+      EXPECT_OK(bytes);
+      EXPECT_TRUE(bytes.value_or("") == data_.substr(offset, kReadSize)) << "offset " << offset;
+      max_latency = std::max(max_latency, cluster_->scheduler().GetTime() - start_time);
+    }
+    return max_latency;
+  }
+
+  std::string data_;
+  std::map<MessageType, size_t> call_counts_;
+};
+
+TEST_F(BaseReadTest, OverwritesTruncationsAndExtensionsLieOnTopOfTheBase) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(seed);
+    StartWithMigratedFile(seed);
+    const File writer = Open(AddUser());
+    const File reader = Open(AddUser(), /*is_writable=*/false);
+    for (uint64_t step = 0; step < 12; ++step) {
+      const uint64_t draw = MixBits(seed * 100 + step);
+      const uint64_t offset = (draw >> 8) % (kFileSize + kMiB);
+      if (draw % 4 == 0) {
+        Truncate(writer, offset);
+        data_.resize(offset);
+      } else {
+        const std::string bytes = MakeData(1 + (draw >> 40) % (200 * kKiB), draw);
+        ASSERT_OK(Write(writer, offset, bytes));
+        data_.resize(std::max(data_.size(), offset + bytes.size()));
+        data_.replace(offset, bytes.size(), bytes);
+      }
+      if (step == 6) Migrate();
+      ExpectContents(reader, data_);
+    }
+  }
+}
+
+TEST_F(BaseReadTest, LeaseSkipsTheGroupsUntilAWriterOpensTheFile) {
+  StartWithMigratedFile();
+  const File reader = Open(AddUser(), /*is_writable=*/false);
+  ReadSequentially(reader);
+  EXPECT_GT(call_counts_[PrefetchChunkRequest::kType], 0);
+  RunFor(1s);
+  ReadSequentially(reader);
+  call_counts_.clear();
+  ReadSequentially(reader);
+  EXPECT_EQ(call_counts_[ReadRequest::kType], 0);
+
+  const File writer = Open(AddUser());
+  ASSERT_OK(Write(writer, 2 * kMiB, "new"));
+  data_.replace(2 * kMiB, 3, "new");
+  ReadSequentially(reader);
+}
+
+TEST_F(BaseReadTest, AnyTwoServersMayFailInAnyWay) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    StartWithMigratedFile(seed, seed % 2 == 0 ? ErasureCode{3, 2} : ErasureCode{2, 2});
+    const File reader = Open(AddUser(), /*is_writable=*/false);
+    if (seed % 3 == 0) ReadSequentially(reader);
+    const uint64_t first_host = MixBits(seed) % 6;
+    for (const uint64_t index : {first_host, (first_host + 1 + MixBits(seed + 100) % 5) % 6}) {
+      StorageHost& host = cluster_->storage_hosts()[index];
+      const uint64_t fault = MixBits(seed * 10 + index) % 4;
+      if (fault == 0) {
+        host.SetPaused(true);
+      } else if (fault == 1) {
+        host.Kill();
+      } else {
+        host.CutPower();
+      }
+      if (fault != 3) continue;
+      for (SimulatedDisk& disk : host.disks()) disk.Wipe();
+      host.Start();
+    }
+    EXPECT_LT(ReadSequentially(reader), 3s);
+  }
+}
+
+TEST_F(BaseReadTest, DamagedBlocksAreDecoded) {
+  StartWithMigratedFile();
+  size_t damage_count = 0;
+  for (const size_t index : {0, 3}) {
+    MemoryImage& image = cluster_->storage_hosts()[index].disks()[0].image();
+    const Buffer bytes = image.Read(0, image.GetSize());
+    for (uint64_t offset = 0; offset < kFileSize; offset += 128 * kKiB) {
+      const size_t address = bytes.view().find(data_.substr(offset, 64));
+      if (address == std::string_view::npos) continue;
+      image.Corrupt(address);
+      ++damage_count;
+    }
+  }
+  ASSERT_GT(damage_count, 0);
+  ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+}
+
+TEST_F(BaseReadTest, ChunksOfUnreachableServersAreRelayed) {
+  StartWithMigratedFile();
+  const File reader = Open(AddUser(), /*is_writable=*/false);
+  const std::string name = fmt::format("user{}", users_.size() - 1);
+  for (size_t index = 0; index < 4; ++index)
+    cluster_->network().BlockLink(name, cluster_->storage_hosts()[index].name());
+  ExpectContents(reader, data_);
+}
+
+TEST_F(BaseReadTest, ThirdLossGivesAnErrorAndNoWrongBytes) {
+  for (const bool is_replaced : {false, true}) {
+    SCOPED_TRACE(is_replaced);
+    StartWithMigratedFile(/*seed=*/1, {3, 2});
+    const File reader = Open(AddUser(), /*is_writable=*/false);
+    for (size_t index = 0; index < 3; ++index) {
+      StorageHost& host = cluster_->storage_hosts()[index];
+      host.CutPower();
+      for (SimulatedDisk& disk : host.disks()) disk.Wipe();
+      if (is_replaced) host.Start();
+    }
+    size_t error_count = 0;
+    for (uint64_t offset = 0; offset < kFileSize; offset += kReadSize) {
+      const Result<std::string> bytes = Read(reader, offset, kReadSize, ChunkReader::kMaxDownTime + 10s);
+      if (bytes) {
+        EXPECT_TRUE(*bytes == data_.substr(offset, kReadSize));
+      } else {
+        EXPECT_ERROR(bytes, ErrorCode::kCorrupt);
+        ++error_count;
+      }
+    }
+    EXPECT_GT(error_count, 0);
+  }
+}
+
+TEST_F(BaseReadTest, ReadWaitsForALongOutageOfAllServers) {
+  StartWithMigratedFile();
+  const File reader = Open(AddUser(), /*is_writable=*/false);
+  for (StorageHost& host : cluster_->storage_hosts()) host.Kill();
+  std::string bytes(kFileSize, '?');
+  std::optional<Result<size_t>> length;
+  reader->Read(0, bytes, {}, [&](Result<size_t> result) { length = std::move(result); });
+  RunFor(2 * ChunkReader::kMaxDownTime);
+  for (StorageHost& host : cluster_->storage_hosts()) host.Start();
+  ASSERT_TRUE(cluster_->scheduler().RunUntil([&] { return length.has_value(); }, 30s));
+  ASSERT_OK(*length);
+  EXPECT_TRUE(bytes == data_);
+}
+
+}  // namespace
+}  // namespace fairfs
