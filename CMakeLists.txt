@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(fairfs VERSION 0.4.0 LANGUAGES C CXX)
 
 option(FAIRFS_BUILD_TESTS "Build the tests, the simulator and the tools" ON)
+option(FAIRFS_PORTABLE "Build only the client, for scripts/package.sh --portable" OFF)
 set(FAIRFS_SANITIZE "" CACHE STRING "Value for -fsanitize, such as address,undefined or thread")
 
 if(NOT CMAKE_BUILD_TYPE)
@@ -35,7 +36,9 @@ include(cmake/FairfsComponent.cmake)
 set(directories src/common src/rpc src/protocol src/erasure src/security src/disk src/scheduler src/store
                 src/replication src/metadata src/client src/migration src/storage_server src/cluster src/fuse src/admin
                 src/bench src/cli)
-if(FAIRFS_BUILD_TESTS)
+if(FAIRFS_PORTABLE)
+  list(FILTER directories EXCLUDE REGEX "metadata|storage_server|migration|bench")
+elseif(FAIRFS_BUILD_TESTS)
   list(APPEND directories tests/fakes tests/history tests/simulation tests/mount_model tests/fairness tests/faults
                           tests/migration_model tests/integration tests/formats tests/fuzz tools tools/peers
                           examples experiments/kernel-limits)

@@ -47,20 +47,27 @@ function(fairfs_keep_threaded_tests variable)
 endfunction()
 
 # Defines the static library fairfs_<name> from the sources in the current directory, and the test
-# program <name>_test from its *_test.cc files. Files named *_main.cc are left to the caller.
+# program <name>_test from its *_test.cc files. Files named *_main.cc are left to the caller. The portable client
+# omits SERVER_SOURCES and SERVER_DEPENDS.
 function(fairfs_add_component name)
-  cmake_parse_arguments(ARG "" "TEST_SHARD_COUNT;TEST_FILTER" "DEPENDS;TEST_DEPENDS" ${ARGN})
+  cmake_parse_arguments(ARG "" "TEST_SHARD_COUNT;TEST_FILTER" "DEPENDS;TEST_DEPENDS;SERVER_SOURCES;SERVER_DEPENDS" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
   list(FILTER sources EXCLUDE REGEX "_(test|main)\\.cc$")
-  if(FAIRFS_SANITIZE STREQUAL thread)
+  if(FAIRFS_PORTABLE)
+    list(TRANSFORM ARG_SERVER_SOURCES PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
+    list(REMOVE_ITEM sources ${ARG_SERVER_SOURCES})
+  elseif(FAIRFS_SANITIZE STREQUAL thread)
     fairfs_keep_threaded_tests(test_sources)
   endif()
 
   add_library(fairfs_${name} STATIC ${sources})
   target_include_directories(fairfs_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(fairfs_${name} PUBLIC ${ARG_DEPENDS})
-  fairfs_check_includes()
+  if(NOT FAIRFS_PORTABLE)
+    target_link_libraries(fairfs_${name} PUBLIC ${ARG_SERVER_DEPENDS})
+    fairfs_check_includes()
+  endif()
 
   if(FAIRFS_BUILD_TESTS AND test_sources)
     add_executable(${name}_test ${test_sources})

@@ -103,4 +103,5 @@ the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each
 - [The scripts of reported bugs](bug-scripts.md)
 - [Flaky tests and their causes](flaky-tests.md)
 - [The time of CI](ci-time.md)
+- [A client for other distributions](portable-client.md)
 - [`test_umount_stores_buffered_data_of_killed_process` failed once](pause-of-servers-in-tests.md)

@@ -1,6 +1,8 @@
 #!/usr/bin/env bash
-# Builds the Debian package and the Python wheel in the given directory, or else in dist/.
+# Builds the Debian packages and the Python wheel in the given directory, or else in dist/. With --portable as
+# the first argument, it builds the client's archive and RPM instead.
 set -euo pipefail
+[[ ${1:-} != --portable ]] || exec "$(dirname "$0")/package-portable.sh" "${@:2}"
 output_directory=$(realpath -m "${1:-$(dirname "$0")/../dist}")
 cd "$(dirname "$0")/.."
 scripts/install-packages.sh package

@@ -1,5 +1,10 @@
 # The sources are linked directly, because nothing refers to the registrar in a *_commands.cc file.
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
+if(FAIRFS_PORTABLE)
+  list(FILTER sources EXCLUDE REGEX "/(bench|cluster|daemon|metadata|monitor)_commands\\.cc$")
+else()
+  set(server_libraries fairfs_bench fairfs_metadata fairfs_storage_server)
+endif()
 add_executable(fairfs ${sources})
-target_link_libraries(fairfs fairfs_allocator fairfs_bench fairfs_fuse fairfs_metadata fairfs_storage_server)
+target_link_libraries(fairfs fairfs_allocator fairfs_admin fairfs_fuse ${server_libraries})
 set_source_files_properties(command_line.cc PROPERTIES COMPILE_OPTIONS -O0)

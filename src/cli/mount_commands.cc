@@ -108,7 +108,9 @@ void RegisterCommands(Command root) {
       .AddOption("--resume", arguments->state_descriptor, "Used by fairfs remount")
       .SetAction([arguments](const GlobalOptions& options) { return Mount(*arguments, options); });
   root.AddSubcommand("mount-agent", "The second process of a mount; started by fairfs mount")
-      .SetAction([](const GlobalOptions&) { return RunKernelAgent(); });
+      .SetAction([](const GlobalOptions&) {
+ FAIRFS_CHECK(chdir("/") == 0);
+ return RunKernelAgent(); });
   root.AddSubcommand("remount", "Restart a mount with its upgraded program; files stay open")
       .AddRequiredOption("DIRECTORY", arguments->mount.directory, "The mount point")
       .SetAction([arguments](const GlobalOptions&) { return RequestRestart(arguments->mount.directory); });

@@ -15,11 +15,13 @@
 #include <fstream>
 
 #include "common/file_io.h"
+#include "common/spawn_actions.h"
 
 namespace fairfs {
 namespace {
 
 constexpr size_t kMaxProcFileSize = 4096;
+constexpr auto kPidfdIdType = static_cast<idtype_t>(3);  // P_PIDFD, which glibc 2.28 lacks.
 
 std::vector<char*> BuildArgumentVector(const std::vector<std::string>& arguments) {
   std::vector<char*> pointers;
@@ -36,7 +38,7 @@ Result<int> SpawnProgram(const std::vector<std::string>& arguments, int output, 
   posix_spawn_file_actions_adddup2(&actions, output, STDOUT_FILENO);
   posix_spawn_file_actions_adddup2(&actions, output, STDERR_FILENO);
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  AddCloseFromAction(actions, STDERR_FILENO + 1);
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   sigset_t signals;
@@ -115,7 +117,7 @@ bool Process::WaitForExit(Duration timeout) const {
   const int timeout_ms = static_cast<int>(std::max<int64_t>(timeout / 1ms, 0));
   if (TEMP_FAILURE_RETRY(poll(&event, 1, timeout_ms)) <= 0) return false;
   siginfo_t status{};
-  waitid(P_PIDFD, descriptor_.get(), &status, WEXITED | WNOHANG);  // Reaps it if it is our child.
+  waitid(kPidfdIdType, descriptor_.get(), &status, WEXITED | WNOHANG);  // Reaps it if it is our child.
   return true;
 }
 

@@ -11,6 +11,7 @@
 #include <array>
 
 #include "common/codec.h"
+#include "common/spawn_actions.h"
 #include "fuse/mount_table.h"
 #include "fuse/process_inspector.h"
 
@@ -37,10 +38,9 @@ Result<void> KernelAgent::Start(int device, dev_t device_number, std::string mou
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, agent_socket.get(), kAgentSocketDescriptor);
   posix_spawn_file_actions_adddup2(&actions, clone.get(), kAgentDeviceDescriptor);
-  posix_spawn_file_actions_addclosefrom_np(&actions, kAgentDeviceDescriptor + 1);
+  AddCloseFromAction(actions, kAgentDeviceDescriptor + 1);
   for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO})
     posix_spawn_file_actions_addopen(&actions, descriptor, "/dev/null", O_RDWR, 0);
-  posix_spawn_file_actions_addchdir_np(&actions, "/");
   const std::array<const char*, 3> arguments = {"fairfs", "mount-agent", nullptr};
   pid_t process_id = 0;
   const int error_number = posix_spawn(&process_id, "/proc/self/exe", &actions, nullptr,

@@ -6,13 +6,14 @@
 
 #include <cerrno>
 
+#include "fuse/kernel_features.h"
+
 namespace fairfs {
 namespace {
 
 constexpr uint32_t kMaxReaderHelperCount = 3;
 // A smaller reply is written in less time than another thread takes to wake.
 constexpr size_t kMinBackgroundReplySize = 64 * kKiB;
-constexpr uint32_t kAllowMmapFlag2 = 1U << 4;  // FUSE_DIRECT_IO_ALLOW_MMAP, since Linux 6.6.
 // The kernel's queue is taken to be no longer: it admits 65,535 background requests, and one for each thread.
 constexpr uint64_t kMaxQueuedRequestCount = 1 << 17;
 
@@ -63,7 +64,10 @@ size_t KernelChannel::ReceiveRequests() {
 
 void KernelChannel::HandleRequest(const Buffer& bytes) {
   const std::string_view request = bytes.view();
-  if (init_request_.empty()) init_request_ = request;
+  if (init_request_.empty()) {
+    init_request_ = request;
+    WarnOfMissingKernelFeatures(request);
+  }
   if (const auto replies = self_test_file_.HandleRequest(request)) {
     for (const std::string& reply : *replies) std::ignore = write(GetDevice(), reply.data(), reply.size());
   } else if (!interceptor_(request) && gate_.AdmitRequest(request, IsAgentWaiting())) {

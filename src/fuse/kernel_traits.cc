@@ -4,6 +4,7 @@
 #include <liburing.h>
 #include <linux/fuse.h>
 #include <poll.h>
+#include <sys/syscall.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -57,7 +58,7 @@ bool TestInodeLockWait(int device, const FileDescriptor& file) {
   std::atomic<uint32_t> waiter_id = 0;
   std::atomic<int> error_number = -1;
   std::jthread waiter([&] {
-    waiter_id = gettid();
+    waiter_id = static_cast<pid_t>(syscall(SYS_gettid));
     error_number = WaitForInodeLock(device, kSelfTestNode);
   });
   while (error_number < 0 && (waiter_id == 0 || !IsWaitingUninterruptibly(waiter_id)))

@@ -19,14 +19,6 @@ add_library(fairfs_etcd_protocol STATIC ${generated_directory}/etcd.pb.cc
 target_include_directories(fairfs_etcd_protocol SYSTEM PUBLIC ${generated_directory})
 target_link_libraries(fairfs_etcd_protocol PUBLIC PkgConfig::grpc)
 
-# For executables that run a metadata server, which is much slower with glibc's allocator
-# (journal/metadata-log.md). The sanitizers need their own allocators.
-add_library(fairfs_allocator INTERFACE)
-if(NOT FAIRFS_SANITIZE)
-  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET GLOBAL jemalloc)
-  target_link_libraries(fairfs_allocator INTERFACE PkgConfig::jemalloc)
-endif()
-
 # These run on gRPC and RocksDB, whose locks ThreadSanitizer cannot see (journal/flaky-tests.md).
 if(FAIRFS_SANITIZE STREQUAL thread)
   set(filter "-MetadataServerTest.*")

@@ -1,4 +1,4 @@
-"""The Debian package and the wheel, extracted outside the checkout."""
+"""The Debian packages and the wheel, extracted outside the checkout."""
 import os
 import shutil
 import subprocess
@@ -31,7 +31,8 @@ int main() {
 @pytest.fixture(scope="module")
 def root(package_directory, tmp_path_factory):
     directory = tmp_path_factory.mktemp("root")
-    subprocess.run(["dpkg-deb", "--extract", *package_directory.glob("*.deb"), directory], check=True)
+    for archive in package_directory.glob("*.deb"):
+        subprocess.run(["dpkg-deb", "--extract", archive, directory], check=True)
     return directory
 
 
@@ -46,6 +47,17 @@ def run_installed(root, cluster, tmp_path):
         "FAIRFS_CONFIG": str(cluster.config_path),
     }
     return lambda script: run_shell(script, tmp_path, env=environment)
+
+
+def test_only_the_server_package_needs_etcd(package_directory):
+    dependencies = {
+        archive.name.split("_")[0]: subprocess.check_output(["dpkg-deb", "--field", archive, "Depends"])
+        for archive in package_directory.glob("*.deb")
+    }
+    assert {name: b"etcd" in text for name, text in dependencies.items()} == {
+        "fairfs-client": False,
+        "fairfs-server": True,
+    }
 
 
 def test_c_program_builds_with_pkg_config(run_installed, tmp_path):
