@@ -37,7 +37,7 @@ set(directories src/common src/rpc src/protocol src/erasure src/security src/dis
                 src/replication src/metadata src/client src/migration src/storage_server src/cluster src/fuse src/admin
                 src/bench src/cli)
 if(FAIRFS_PORTABLE)
-  list(FILTER directories EXCLUDE REGEX "metadata|storage_server|migration|bench")
+  list(FILTER directories EXCLUDE REGEX "metadata|storage_server|bench")
 elseif(FAIRFS_BUILD_TESTS)
   list(APPEND directories tests/fakes tests/history tests/simulation tests/mount_model tests/fairness tests/faults
                           tests/migration_model tests/integration tests/formats tests/fuzz tools tools/peers
