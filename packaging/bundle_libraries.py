@@ -9,6 +9,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+HEADER_PACKAGES = "cli11 cpp-expected fmt libboost-headers nlohmann_json spdlog tomlplusplus".split()
+
 
 def run_patchelf(environment: Path, *arguments: object) -> str:
     return subprocess.check_output([environment / "bin/patchelf", *map(str, arguments)], text=True)
@@ -19,17 +21,18 @@ def replace_prefix(contents: bytes, environment: Path) -> bytes:
     prefix = bytes(environment)
 
     def shorten_string(match: re.Match[bytes]) -> bytes:
-        return match[0].replace(prefix + b"/var/", b"/var/").replace(prefix, b"/usr").ljust(len(match[0]), b"\0")
+        text = match[0].replace(prefix + b"/var/", b"/var/").replace(prefix, b"/usr")
+        return text.ljust(len(match[0]), b"\0")
 
     return re.sub(re.escape(prefix) + rb"[^\0]*", shorten_string, contents)
 
 
 def copy_licenses(environment: Path, library_names: set[str], directory: Path) -> None:
     """Copy the licenses of the packages whose libraries are bundled or whose headers are compiled in."""
-    header_packages = {"cli11", "cpp-expected", "fmt", "libboost-headers", "nlohmann_json", "spdlog", "tomlplusplus"}
     for record_path in (environment / "conda-meta").glob("*.json"):
         record = json.loads(record_path.read_text())
-        if record["name"] in header_packages or any(f"lib/{name}" in record["files"] for name in library_names):
+        is_bundled = any(f"lib/{name}" in record["files"] for name in library_names)
+        if is_bundled or record["name"] in HEADER_PACKAGES:
             target = directory / f"{record['name']}-{record['version']}"
             licenses = Path(record["extracted_package_dir"], "info/licenses")
             target.mkdir(parents=True)

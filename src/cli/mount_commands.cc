@@ -109,8 +109,9 @@ void RegisterCommands(Command root) {
       .SetAction([arguments](const GlobalOptions& options) { return Mount(*arguments, options); });
   root.AddSubcommand("mount-agent", "The second process of a mount; started by fairfs mount")
       .SetAction([](const GlobalOptions&) {
- FAIRFS_CHECK(chdir("/") == 0);
- return RunKernelAgent(); });
+        FAIRFS_CHECK(chdir("/") == 0);
+        return RunKernelAgent();
+      });
   root.AddSubcommand("remount", "Restart a mount with its upgraded program; files stay open")
       .AddRequiredOption("DIRECTORY", arguments->mount.directory, "The mount point")
       .SetAction([arguments](const GlobalOptions&) { return RequestRestart(arguments->mount.directory); });

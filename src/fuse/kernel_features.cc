@@ -8,7 +8,8 @@
 
 namespace fairfs {
 
-std::vector<std::string> ListMissingKernelFeatures(std::string_view init_request, bool has_page_limit_setting) {
+std::vector<std::string> ListMissingKernelFeatures(std::string_view init_request,
+                                                   bool has_page_limit_setting) {
   constexpr uint32_t kParallelWritesMinorVersion = 38;
   struct {
     fuse_in_header header;
@@ -18,9 +19,11 @@ std::vector<std::string> ListMissingKernelFeatures(std::string_view init_request
   std::memcpy(&request, init_request.data(), std::min(init_request.size(), sizeof(request)));
   std::vector<std::string> features;
   if (request.init.minor < kParallelWritesMinorVersion) {
-    features.push_back(fmt::format(
-        "parallel writes (Linux 6.2), unless they are backported to its FUSE 7.{}: this node writes to a file "
-        "one call at a time, which write-behind hides", request.init.minor));
+    features.push_back(
+        fmt::format("parallel writes (Linux 6.2), unless they are backported to its FUSE 7.{}: this node "
+                    "writes to a file "
+                    "one call at a time, which write-behind hides",
+                    request.init.minor));
   }
   if ((request.init.flags2 & kAllowMmapFlag2) == 0)
     features.emplace_back("shared mappings (Linux 6.6): mmap with MAP_SHARED fails with ENODEV");

@@ -10,7 +10,8 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 
 std::string BuildInitRequest(const fuse_init_in& init, size_t init_size = sizeof(fuse_init_in)) {
-  return std::string(sizeof(fuse_in_header), '\0') + std::string(reinterpret_cast<const char*>(&init), init_size);
+  return std::string(sizeof(fuse_in_header), '\0') +
+         std::string(reinterpret_cast<const char*>(&init), init_size);
 }
 
 TEST(KernelFeaturesTest, PresentKernelLacksNothing) {

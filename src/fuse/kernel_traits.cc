@@ -4,9 +4,9 @@
 #include <liburing.h>
 #include <linux/fuse.h>
 #include <poll.h>
-#include <sys/syscall.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <array>
 #include <atomic>

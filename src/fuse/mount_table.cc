@@ -101,7 +101,8 @@ std::optional<std::string> FindMountPoint(dev_t device_number) {
 bool HasMountEntry(dev_t device_number) { return !ListFairfsMounts(device_number).empty(); }
 
 FileDescriptor CloneMount(const std::string& directory, dev_t device_number) {
-  FileDescriptor root(static_cast<int>(syscall(__NR_open_tree, AT_FDCWD, directory.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC)));
+  FileDescriptor root(static_cast<int>(
+      syscall(__NR_open_tree, AT_FDCWD, directory.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC)));
   if (!root || ReadDeviceNumber(root.get(), "") != device_number) return {};
   return root;
 }

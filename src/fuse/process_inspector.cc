@@ -658,7 +658,8 @@ Result<bool> IsInLinkCall(uint32_t thread_id) {
 }
 
 bool IsThreadOfProcess(uint32_t thread_id, uint32_t process_id) {
-  return syscall(SYS_tgkill, static_cast<pid_t>(process_id), static_cast<pid_t>(thread_id), /*signal=*/0) == 0;
+  return syscall(SYS_tgkill, static_cast<pid_t>(process_id), static_cast<pid_t>(thread_id), /*signal=*/0) ==
+         0;
 }
 
 bool MayHaveSharedMapping(uint32_t process_id, dev_t device_number, uint64_t inode) {

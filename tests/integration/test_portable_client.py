@@ -100,7 +100,8 @@ def test_python_loads_the_library_after_another_cpp_library(root, cluster):
         "LD_LIBRARY_PATH": f"{root}/opt/lib",
         "FAIRFS_CONFIG": str(cluster.config_path),
     }
-    assert run_program([sys.executable, "-c", program], TIMEOUT_S, True, env=environment).stdout == "b'text'\n"
+    result = run_program([sys.executable, "-c", program], TIMEOUT_S, True, env=environment)
+    assert result.stdout == "b'text'\n"
 
 
 def test_archive_holds_no_build_path(root):
@@ -111,7 +112,8 @@ def test_archive_holds_no_build_path(root):
 def test_rpm_holds_the_archive_and_needs_no_library(output_directory):
     (package,) = output_directory.glob("*.rpm")
     requirements = subprocess.check_output(["rpm", "-qpR", package], text=True).splitlines()
-    assert {line for line in requirements if not line.startswith(("/", "rpmlib"))} == {"fuse3", "glibc >= 2.28"}
-    archive_paths = subprocess.check_output(["tar", "-tf", *output_directory.glob("*.tar.gz")], text=True).split()
-    expected = {f"/usr/{path}" for path in archive_paths if not path.endswith("/") and "include/tl/" not in path}
+    packages = {line for line in requirements if not line.startswith(("/", "rpmlib"))}
+    assert packages == {"fuse3", "glibc >= 2.28"}
+    paths = subprocess.check_output(["tar", "-tf", *output_directory.glob("*.tar.gz")], text=True).split()
+    expected = {f"/usr/{path}" for path in paths if not path.endswith("/") and "include/tl/" not in path}
     assert expected <= set(subprocess.check_output(["rpm", "-qpl", package], text=True).split())
