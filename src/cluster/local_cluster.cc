@@ -22,6 +22,7 @@
 #include "common/file_io.h"
 #include "common/parse.h"
 #include "common/pool_names.h"
+#include "common/shard_assignment.h"
 #include "disk/controlled_device.h"
 #include "metadata/etcd_wal.h"
 #include "security/process_identity.h"
@@ -82,13 +83,9 @@ Result<ClusterConfig> BuildConfig(const std::string& directory, const LocalClust
   }
   const std::string disk_directory =
       options.disk_directory.empty() ? directory : NormalizeDirectory(options.disk_directory);
-  const uint32_t shard_count =
-      options.shard_count.value_or(GetDefaultShardCount(options.disks_per_server + options.flash_per_server));
   for (uint32_t index = 0; index < options.server_count; ++index) {
-    const Result<uint16_t> port = ports.AllocatePorts(shard_count);
-    if (!port) return ForwardError(port);
     // The servers share a host, so each needs its own rack to be a failure domain.
-    StorageServerConfig server{ports.host(), *port, fmt::format("rack-{}", index), shard_count};
+    StorageServerConfig server{.host = ports.host(), .rack = fmt::format("rack-{}", index)};
     for (uint32_t slot = 0; slot < options.disks_per_server; ++slot) {
       server.disks.push_back({fmt::format("{}/storage-{}/disk-{}", disk_directory, index, slot),
                               options.disk_sizes[std::min<size_t>(index, options.disk_sizes.size() - 1)],
@@ -99,6 +96,10 @@ Result<ClusterConfig> BuildConfig(const std::string& directory, const LocalClust
                               options.flash_size, options.is_sparse, options.flash_model,
                               std::string(kFlashPoolName)});
     }
+    server.shard_count = options.shard_count.value_or(ComputeDefaultShardCount(server.disks));
+    const Result<uint16_t> port = ports.AllocatePorts(server.shard_count);
+    if (!port) return ForwardError(port);
+    server.port = *port;
     config.storage_servers.push_back(std::move(server));
   }
   return config;

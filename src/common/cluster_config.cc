@@ -11,6 +11,7 @@
 
 #include "common/parse.h"
 #include "common/pool_names.h"
+#include "common/shard_assignment.h"
 #include "common/toml_table.h"
 
 namespace fairfs {
@@ -97,7 +98,7 @@ class ConfigReader {
       server.disks.push_back(ReadDisk(disk));
     }
     if (server.disks.empty()) table.Reject("disks", "expected at least one disk, also for a drained server");
-    server.shard_count = GetDefaultShardCount(server.disks.size());
+    server.shard_count = ComputeDefaultShardCount(server.disks);
     table.ReadInteger("shard_count", server.shard_count, 1, static_cast<int64_t>(server.disks.size()));
     if (server.port + server.shard_count > UINT16_MAX + 1) {
       table.Reject("port", fmt::format("the ports of {} shards would pass 65535", server.shard_count));

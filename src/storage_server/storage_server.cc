@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "common/thread_pool.h"
+#include "common/shard_assignment.h"
 #include "disk/disk_kind.h"
 #include "migration/threaded_worker.h"
 #include "rpc/stop_signals.h"
@@ -84,7 +85,7 @@ class StorageServer {
       return;
     }
     std::deque<DiskOpener> openers;
-    for (uint32_t slot = index; slot < server_.disks.size(); slot += server_.shard_count) {
+    for (const uint32_t slot : shard_slots_[index]) {
       const auto on_opened = [&, slot](std::unique_ptr<BlockDevice> device) {
         const DiskConfig& disk = server_.disks[slot];
         WatchOpening(loop, shard.AddDisk({slot, devices.emplace_back(std::move(device)).get(), disk.pool,
@@ -143,6 +144,7 @@ class StorageServer {
   const ServerIdentity identity_;
   const std::vector<Address> metadata_addresses_;
   const StorageServerConfig& server_;
+  const std::vector<std::vector<uint32_t>> shard_slots_ = AssignDisksToShards(server_);
   const std::unique_ptr<EventLoop> main_loop_ = EventLoop::Create();
   ThreadedWorker migration_worker_{*main_loop_,
                                    identity_.transport_options,
