@@ -209,7 +209,8 @@ void RegisterCommands(Command root) {
       .AddRequiredOption("--dir", up->directory, "The directory for cluster.toml, data and logs")
       .AddOption("--servers", up->server_count, "The number of storage servers (default 4)")
       .AddOption("--disks-per-server", up->disks_per_server, "The number of disks of each (default 1)")
-      .AddOption("--shards", up->shard_count, "The number of threads of each (default 1 for 6 disks or 1 flash drive)")
+      .AddOption("--shards", up->shard_count,
+                 "The number of threads of each (default 1 for 6 disks or 1 flash drive)")
       .AddOption("--disk-size", up->disk_size, "The size of each sparse disk file (default 32GiB)")
       .AddOption("--flash-per-server", up->flash_per_server,
                  "The number of further disks of each in the pool 'flash' (default 0)")

@@ -8,8 +8,11 @@
 
 namespace fairfs {
 
-// Each flash drive gets a shard of its own. Every host derives the ports from the cluster file alone, so a drive
-// counts only if its pool is kFlashPoolName or its path names an NVMe device.
+// True if the disk's pool is kFlashPoolName or its path names an NVMe device. Every host derives a server's
+// ports from the cluster file alone, so this does not examine the device.
+bool IsConfiguredAsFlash(const DiskConfig& disk);
+
+// Gives each such disk a shard of its own.
 uint32_t ComputeDefaultShardCount(std::span<const DiskConfig> disks);
 
 // Returns the slots of the disks of each of the server's shards. Flash drives share a shard with other disks

@@ -30,7 +30,8 @@ TEST(ShardAssignmentTest, EveryShardCountGivesEachShardADiskAndEachDiskOneShard)
         std::vector<uint32_t> assigned;
         for (const std::vector<uint32_t>& slots : AssignDisksToShards(server)) {
           ASSERT_FALSE(slots.empty());
-          ASSERT_TRUE(server.shard_count == 1 || (slots.front() < flash_count) == (slots.back() < flash_count));
+          ASSERT_TRUE(server.shard_count == 1 ||
+                      (slots.front() < flash_count) == (slots.back() < flash_count));
           assigned.insert(assigned.end(), slots.begin(), slots.end());
         }
         std::ranges::sort(assigned);

@@ -22,7 +22,7 @@ constexpr size_t kMaxCopyThreadCount = 2;
 
 // Copies leave the loop's thread on a disk that is faster than any hard disk, unless they take little longer
 // than the hand-over (journal/flash-data-path.md).
-constexpr uint64_t kMinOffloadedLength = 128 * kKiB;
+constexpr uint64_t kMinOffloadedLength = 384 * kKiB;
 constexpr double kMinOffloadedBytesPerSecond = 400 * kMiB;
 constexpr Duration kRateInterval = 50ms;
 

@@ -206,7 +206,6 @@ void GroupReplica::Write(WriteRequest request, Buffer payload, Callback<WriteRep
   Result<void> checked = CheckActivePrimary();
   if (checked) checked = ValidateRange(request.offset, payload.size());
   if (checked) checked = ValidateStripeUnit(request.target.stripe_unit);
-  if (checked) checked = VerifyPayload({{{request.offset, payload.size()}, request.checksums}}, payload);
   if (!checked) return done(ForwardError(checked));
   group_->disk.settled_prefixes.Record(request.target.object.file, request.settled_prefix);
   if (group_->info.uncertain_epoch != Epoch{}) {
@@ -439,9 +438,6 @@ void GroupReplica::RepairAndRead(const ReadRequest& request, ReplyCallback<ReadR
 }
 
 void GroupReplica::Replicate(ReplicateRequest request, Buffer payload, Callback<EmptyReply> done) {
-  if (const Result<void> verified = VerifyPayload(request.record.pieces, payload); !verified) {
-    return done(ForwardError(verified));
-  }
   HandleCommitNotice(request.committed_below);
   if (!request.record.pieces.empty()) {
     group_->disk.run_clock.RecordReplicaWrite(request.record.pieces.front().extent.version.sequence,

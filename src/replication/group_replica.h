@@ -37,6 +37,7 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
 
   // True if `target` predates a finished truncation or seal of its object.
   bool IsStale(const ObjectTarget& target) const;
+  // The caller has verified `payload` against its checksums, here and for Replicate.
   void Write(WriteRequest request, Buffer payload, Callback<WriteReply> done);
   void Seal(const SealObjectRequest& request, Callback<SealObjectReply> done);
   void Truncate(const TruncateObjectsRequest& request, Callback<TruncateObjectsReply> done);

@@ -2,11 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <deque>
 #include <thread>
 
-#include "common/thread_pool.h"
 #include "common/shard_assignment.h"
+#include "common/thread_pool.h"
 #include "disk/disk_kind.h"
 #include "migration/threaded_worker.h"
 #include "rpc/stop_signals.h"
@@ -21,7 +22,9 @@ namespace {
 
 constexpr Duration kOpenCheckInterval = 100ms;
 constexpr size_t kDecoderCountPerShard = 2;  // Each rebuilds about 300 MB/s of 8+2.
-// Covers the log buffers and the payloads of a burst of writes.
+// They start only while the shard's thread is busy. A third gains nothing (journal/flash-data-path.md).
+constexpr uint32_t kMaxIoThreadsPerFlashShard = 2;
+// Covers the payloads of a burst of writes.
 constexpr size_t kInitialReservePerShard = 48 * kMiB;
 constexpr size_t kMaxReservePerShard = 128 * kMiB;  // In addition to the read caches.
 
@@ -59,7 +62,11 @@ class StorageServer {
   void RunShard(EventLoop& loop, uint32_t index) {
     pthread_setname_np(pthread_self(), fmt::format("shard-{}", index).c_str());
     std::vector<std::unique_ptr<BlockDevice>> devices;
-    const std::unique_ptr<Transport> transport = loop.CreateTransport(identity_.transport_options);
+    TransportOptions transport_options = identity_.transport_options;
+    if (std::ranges::any_of(shard_slots_[index],
+                            [&](uint32_t slot) { return IsConfiguredAsFlash(server_.disks[slot]); }))
+      transport_options.max_io_thread_count = std::min(ChooseMaxIoThreadCount(), kMaxIoThreadsPerFlashShard);
+    const std::unique_ptr<Transport> transport = loop.CreateTransport(transport_options);
     DiskOptions disk_options = BuildDiskOptions(config_.scheduler);
     disk_options.scrub_period = ConvertFromSeconds(config_.scrub_period_days * ConvertToSeconds(24h));
     ThreadPool decoders(kDecoderCountPerShard);

@@ -5,6 +5,7 @@
 #include "replication/copy_source.h"
 #include "replication/repair.h"
 #include "security/handshake.h"
+#include "storage_server/payload_check.h"
 
 namespace fairfs {
 namespace {
@@ -124,6 +125,7 @@ ServedDisk& StorageShard::AddDisk(ShardDisk disk) {
 }
 
 Result<void> StorageShard::Start() {
+  dispatcher_.SetRequestCheck(CheckWritePayload);
   const Result<Address> address = dispatcher_.Listen(transport_, options_.address);
   FAIRFS_RETURN_IF_ERROR(address);
   counters_.SetAddress(*address);
