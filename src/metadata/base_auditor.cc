@@ -147,6 +147,7 @@ AuditedBases BaseAuditor::ApplyFindings(Transaction& transaction, Inode& inode, 
   // A truncation that the backup had left unfinished has raised the floor above every base.
   const BaseId floor = inode.has_restored_truncation ? BaseId{} : restored.floor;
   std::vector<Candidate> candidates;
+  candidates.reserve(restored.bases.size());
   for (const BaseRecord& base : restored.bases) candidates.push_back({base});
   for (const FoundBase* found : chunks_.FindBases(file, layout.index)) {
     const BaseRecord& base = found->description.base;

@@ -74,6 +74,7 @@ Coroutine RestoredChunks::Run() {
   ignored_bases_ = {};
 
   std::vector<FoundBase*> undescribed;
+  undescribed.reserve(bases_.size());
   for (auto& [id, found] : bases_) undescribed.push_back(&found);
   const auto describe = [&](size_t index, Callback<void> done) {
     DescribeBase(*undescribed[index], std::move(done));

@@ -10,7 +10,6 @@ namespace fairfs {
 namespace {
 
 using testing::ElementsAre;
-using testing::IsEmpty;
 
 constexpr uint32_t kCell = ObjectDriver::kCellLength;
 constexpr uint32_t kSegment = 9;
