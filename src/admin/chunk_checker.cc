@@ -65,6 +65,7 @@ class ChunkChecker {
   // Returns the next chunks that each disk holds as a member, and removes the cursors that have ended.
   std::map<DiskId, std::vector<ChunkSummary>> ListPages(std::map<DiskId, ChunkId>& cursors) {
     std::vector<ListChunksRequest> requests;
+    requests.reserve(cursors.size());
     for (const auto& [disk, first] : cursors) requests.push_back({disk, first});
     const auto replies = CallDisks(requests);
     std::map<DiskId, std::vector<ChunkSummary>> pages;

@@ -14,6 +14,7 @@ constexpr Duration kMaxRetryDelay = 10min;
 
 std::vector<BaseId> ListBases(const std::vector<ChunkSummary>& chunks) {
   std::vector<BaseId> bases;
+  bases.reserve(chunks.size());
   for (const ChunkSummary& chunk : chunks) bases.push_back(chunk.id.base);
   return bases;
 }

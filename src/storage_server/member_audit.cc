@@ -49,6 +49,7 @@ Coroutine AuditMember(ChunkPeers& peers, MemberId member, CodeSet set, std::set<
 
   MemberAudit audit{.is_conclusive = are_all_listed || is_covered};
   std::vector<BaseId> bases;
+  bases.reserve(candidates.size());
   for (const auto& [base, candidate] : candidates) bases.push_back(base);
   const auto states = co_await AwaitCallback<std::vector<BaseLiveness>>(
       [&](auto resume) { peers.GetLiveness(bases, std::move(resume)); });

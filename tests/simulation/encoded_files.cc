@@ -59,7 +59,7 @@ Result<WithPayload<typename Request::Reply>> EncodedFiles::CallDisk(const Cluste
 Result<EncodedFile> EncodedFiles::BeginFile(uint64_t size) {
   EncodedFile file{fmt::format("encoded-{}", sequence_)};
   const Result<OpenReply> opened =
-      CallLeader(OpenRequest{.path = {.path = file.name}, .is_writable = true, .create = true});
+      CallLeader(OpenRequest{.path = {.path = file.name}, .is_writable = true, .create = true, .policy = options_.policy});
   FAIRFS_RETURN_IF_ERROR(opened);
   const FileId id{opened->file.attributes.inode};
   const Result<FileView> view = CallLeader(GetSegmentsRequest{
@@ -88,17 +88,23 @@ Result<EncodedFile> EncodedFiles::BeginFile(uint64_t size) {
   return file;
 }
 
-CodedPiece EncodedFiles::MakeChunk(const BaseMap& base, const ChunkId& id) const {
+CodedPiece EncodedFiles::MakeChunk(const BaseMap& base, const ChunkId& id) {
   const ErasureCode code = base.base().code;
-  if (id.member_index >= code.data_count && !options_.is_zero_filled) {
+  if (options_.is_zero_filled) {
+    const uint64_t length = base.GetChunkLength(id);
+    if (zeros_.size() < length) zeros_ = Buffer::CopyFrom(std::string(length, '\0'));
+    return {id.member_index, zeros_.Slice(0, length)};
+  }
+  if (id.member_index >= code.data_count) {
     std::vector<CodedPiece> data;
+    data.reserve(code.data_count);
     for (uint8_t index = 0; index < code.data_count; ++index)
       data.push_back(MakeChunk(base, {id.set, id.base, index}));
     return EncodeParity(code, data).value().at(id.member_index - code.data_count);
   }
   std::string bytes(base.GetChunkLength(id), '\0');
   const uint64_t seed = MixBits(MixBits(id.base.value) + id.set.index) + (uint64_t{id.member_index} << 32);
-  for (size_t offset = 0; !options_.is_zero_filled && offset < bytes.size(); offset += sizeof(uint64_t)) {
+  for (size_t offset = 0; offset < bytes.size(); offset += sizeof(uint64_t)) {
     const uint64_t word = MixBits(seed + offset);
     std::memcpy(&bytes[offset], &word, std::min(sizeof(word), bytes.size() - offset));
   }

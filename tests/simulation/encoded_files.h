@@ -20,6 +20,7 @@ struct EncodingOptions {
   BaseGeometry geometry{32 * kKiB, 8 * kKiB, 32 * kKiB};
   std::optional<uint32_t> first_set;
   bool is_zero_filled = false;  // Simulated disks keep zeros in no memory.
+  std::optional<LayoutPolicy> policy;
 };
 
 // The methods advance virtual time, so they must not be called from a task.
@@ -40,7 +41,7 @@ class EncodedFiles {
   Result<void> WriteFile(uint64_t size);
   Result<void> DeleteFile(const std::string& name);
 
-  CodedPiece MakeChunk(const BaseMap& base, const ChunkId& id) const;
+  CodedPiece MakeChunk(const BaseMap& base, const ChunkId& id);
   Result<CodedPiece> ReadChunk(const ClusterMap& map, DiskId disk, const EncodedFile& file,
                                const ChunkId& id);
   // Fails unless each chunk of each committed file is intact on its member's disk.
@@ -67,6 +68,7 @@ class EncodedFiles {
   uint64_t sequence_ = 0;
   ClusterMap planning_map_;  // Of the latest attempt.
   std::vector<EncodedFile> files_;
+  Buffer zeros_;
 };
 
 }  // namespace fairfs
