@@ -26,6 +26,7 @@ Wrong guess: that listing that one member is enough, at a tenth of the cost. Aft
 | The map records the disk's log sequence with the completion | An image from before the repair passes as complete |
 | A member keeps all its previous disks, and they are listed before the present one | The chunks that were written to an intermediate disk must be decoded, or are missed while they move |
 | Each disk audits its members 5 s after a start, and daily | A rollback by less than one heartbeat shows in no log sequence |
+| An audit that could not list every disk is repeated until one can | Such a rollback of the one listed member hides a small base, and the new disk lacks its chunk for a day (seed 1078) |
 | A chunk is lost only if two passes agree | A file that is deleted during the repair is reported as lost |
 | A chunk of a former member goes only when the new disk lists the same digest | A stale or restored map deletes the only copy |
 | Otherwise the disk offers it, and the leader adds it as a previous disk | After a restore, or an accepted loss, the data is on a disk that nobody asks |

@@ -47,7 +47,7 @@ Coroutine AuditMember(ChunkPeers& peers, MemberId member, CodeSet set, std::set<
     is_covered |= is_listed && IsCovering(set, code, listed.index, member.index);
   }
 
-  MemberAudit audit{.is_conclusive = are_all_listed || is_covered};
+  MemberAudit audit{.is_conclusive = are_all_listed || is_covered, .are_all_listed = are_all_listed};
   std::vector<BaseId> bases;
   bases.reserve(candidates.size());
   for (const auto& [base, candidate] : candidates) bases.push_back(base);

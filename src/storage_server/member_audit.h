@@ -17,6 +17,8 @@ struct MemberAudit {
   std::vector<MissingChunk> missing_chunks;
   // Otherwise a disk that could not be listed, or the audit of a restore, may reveal further chunks.
   bool is_conclusive = false;
+  // Otherwise the result relies on disks that may be old images without the leader's knowledge.
+  bool are_all_listed = false;
 };
 
 // `set` is the current membership. The local chunks of `damaged_bases` count as missing.

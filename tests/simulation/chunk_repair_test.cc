@@ -5,6 +5,7 @@
 #include "common/test_support.h"
 #include "erasure/set_health.h"
 #include "protocol/chunk_repair_messages.h"
+#include "replication/group_recovery.h"
 #include "simulation/encoded_files.h"
 
 namespace fairfs {
@@ -471,10 +472,32 @@ void ChunkRepairTest::RunRandomFaults(uint64_t seed) {
     ASSERT_OK(WaitForRepair());
   }
   // A deletion waits for the file's replica groups, which may have lost both of their disks.
+  const ClusterMap map = GetMap();
+  for (const GroupInfo& group : map.groups) {
+    if (IsWaiting(map.disks, group)) std::ignore = cluster_->AcceptLoss(map, group.id);
+  }
   ASSERT_OK(cluster_->WaitUntilSettled());
   EXPECT_TRUE(WaitForCollection());
   EXPECT_OK(files_->CheckComplete());
   EXPECT_EQ(GetHealth().lost_count, 0);
+}
+
+TEST_F(ChunkRepairTest, RepairThatCouldNotListEveryDiskIsCheckedAgain) {
+  StartCluster(8, /*seed=*/1, {}, /*file_count=*/0);
+  // It has three equal chunks.
+  ASSERT_OK(files_->WriteFile(kKiB));
+  RunFor(30s);
+  const ChunkId id = GetFirstChunk();
+  const std::vector<StorageHost*> hosts = ListFirstStripeHosts();
+  const DiskId forgetful_disk = GetDisk({id.set, id.base, 4});
+  ASSERT_OK(cluster_->CallServer(hosts[1]->GetAddress(),
+                                 DeleteChunksRequest{forgetful_disk, GetMap().GetIdentity(), {id.base}}));
+  hosts[2]->Kill();
+  WipeHost(*hosts[0]);
+  RunFor(5s);
+  hosts[2]->Start();
+  RunFor(10s);
+  EXPECT_OK(files_->ReadChunk(GetMap(), GetDisk(id), files_->committed_files().front(), id));
 }
 
 TEST_F(ChunkRepairTest, FaultsAtEveryStepLoseNoChunkAndLeaveNoOrphan) {
