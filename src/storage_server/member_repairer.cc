@@ -15,8 +15,8 @@ constexpr Duration kFirstAuditSpacing = 500ms;
 constexpr Duration kAuditInterval = 24h;
 constexpr Duration kMinRetryDelay = 200ms;
 constexpr Duration kMaxRetryDelay = 10s;
-constexpr Duration kMaxRecheckDelay = 10min;  // After a pass that has done all that it could.
-constexpr Duration kRetryDelayPerChunk = 100ms;      // A pass that fails for many chunks is expensive.
+constexpr Duration kMaxRecheckDelay = 10min;     // After a pass that has done all that it could.
+constexpr Duration kRetryDelayPerChunk = 100ms;  // A pass that fails for many chunks is expensive.
 // A repair that yields waits this many times as long as it has worked, so a stuck one cannot stop it.
 constexpr int kYieldFactor = 9;
 constexpr Duration kFirstYieldTime = 1s;
@@ -231,15 +231,17 @@ void MemberRepairer::FinishPass(Member& member, Pass& pass) {
                           : pass.failure ? RepairState::kBlocked
                                          : RepairState::kComplete;
   member.last_result = pass.progress;
-  if (pass.progress.state == RepairState::kComplete && pass.progress.lost_count == 0 && pass.audit->are_all_listed) {
- member.retry_delay = 0s;
+  if (pass.progress.state == RepairState::kComplete && pass.progress.lost_count == 0 &&
+      pass.audit->are_all_listed) {
+    member.retry_delay = 0s;
   } else {
     member.damaged_bases.merge(pass.damaged_bases);
     const Duration max_delay =
         (pass.progress.state == RepairState::kComplete ? kMaxRecheckDelay : kMaxRetryDelay) +
         pass.progress.missing_count * kRetryDelayPerChunk;
-    const Duration min_delay = pass.progress.state == RepairState::kComplete ? kFirstAuditDelay : kMinRetryDelay;
- member.retry_delay = std::clamp<Duration>(2 * member.retry_delay, min_delay, max_delay);
+    const Duration min_delay =
+        pass.progress.state == RepairState::kComplete ? kFirstAuditDelay : kMinRetryDelay;
+    member.retry_delay = std::clamp<Duration>(2 * member.retry_delay, min_delay, max_delay);
     member.audit_time = std::min(member.audit_time, peers_.disk().executor.GetTime() + member.retry_delay);
   }
   if (!is_confirmed) {

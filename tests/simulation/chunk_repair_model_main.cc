@@ -115,7 +115,8 @@ void RunModel(const Options& options) {
   const ClusterMap map = cluster.WaitUntilSettled().value().map;
   const CodeSetTable& table = *map.FindCodeTable(map.pools.front().code_table.value());
   // The narrowest layout whose segments hold a stripe, because idle replica groups only slow the simulation.
-  EncodedFiles files(cluster, {.geometry = {}, .is_zero_filled = true, .policy = LayoutPolicy{.stripe_count = 32}});
+  EncodedFiles files(cluster,
+                     {.geometry = {}, .is_zero_filled = true, .policy = LayoutPolicy{.stripe_count = 32}});
   uint64_t lost_bytes = 0;
   for (uint32_t index = 0; index < table.sets.size(); ++index) {
     if (std::ranges::count(table.sets[index].members, kLostDisk, &CodeSetMember::disk) == 0) continue;

@@ -58,8 +58,8 @@ Result<WithPayload<typename Request::Reply>> EncodedFiles::CallDisk(const Cluste
 
 Result<EncodedFile> EncodedFiles::BeginFile(uint64_t size) {
   EncodedFile file{fmt::format("encoded-{}", sequence_)};
-  const Result<OpenReply> opened =
-      CallLeader(OpenRequest{.path = {.path = file.name}, .is_writable = true, .create = true, .policy = options_.policy});
+  const Result<OpenReply> opened = CallLeader(OpenRequest{
+      .path = {.path = file.name}, .is_writable = true, .create = true, .policy = options_.policy});
   FAIRFS_RETURN_IF_ERROR(opened);
   const FileId id{opened->file.attributes.inode};
   const Result<FileView> view = CallLeader(GetSegmentsRequest{
