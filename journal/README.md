@@ -54,6 +54,7 @@ the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each
 - [The chunk store](chunk-store.md)
 - [Reading bases: merging, decoding, hints and runs](base-reads.md)
 - [The migration protocol, modelled before it is built](migration-protocol.md)
+- [The migration worker, and when data migrates](migration.md)
 - [Evictions, and surviving the loss of a former group](retirement.md)
 - [Restoring a backup from before a migration](migration-restore.md)
 

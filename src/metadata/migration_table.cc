@@ -15,6 +15,18 @@ JobId GetWriterJob(const Inode& inode) {
                                      : MakeJobId(fmt::format("user.{}", inode.attributes.uid));
 }
 
+// Three copies take more space than two, which a nearly full pool needs for writes.
+bool WouldCrowdPool(const ClusterState& cluster, GroupId id, const CodeSetTable& table, uint64_t file_size) {
+  constexpr uint64_t kCapacityPerMinFreeByte = 4;
+  const GroupInfo* group = cluster.map().FindGroup(id);
+  if (group == nullptr) return false;
+  const DiskInfo& disk = cluster.map().disks[group->members.front().disk.value];
+  const uint32_t data_count = file_size <= kFirstSegmentSize ? 1 : table.code.data_count;
+  return disk.pool == table.pool && table.code.parity_count > data_count &&
+         disk.id.value < cluster.disk_statuses().size() &&
+         cluster.disk_statuses()[disk.id.value].free_bytes < disk.capacity_bytes / kCapacityPerMinFreeByte;
+}
+
 }  // namespace
 
 MigrationTable::MigrationTable(SpeculativeState& state, Transport& transport, const ClusterState& cluster)
@@ -87,7 +99,9 @@ Result<EmptyReply> MigrationTable::Execute(Operation& operation, const ReleaseCl
 
 ObjectState MigrationTable::DescribeObject(Transaction& transaction, const ObjectId& object) const {
   const Result<Inode> inode = LoadInode(transaction, object.file);
-  if (!inode || !ChooseCodeTable(cluster_.map(), *inode)) return {};
+  const Result<CodeTableId> table = inode ? ChooseCodeTable(cluster_.map(), *inode) : ForwardError(inode);
+  if (!table || WouldCrowdPool(cluster_, object.group, *cluster_.map().FindCodeTable(*table), inode->attributes.size))
+    return {};
   const ByteRange range = GetSegmentRange(object.segment, inode->segment_size);
   ObjectState state{.may_migrate = true,
                     .is_claimed = IsClaimed({object.file, object.segment}),

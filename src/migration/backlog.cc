@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "common/backoff.h"
 #include "protocol/pools.h"
 
@@ -12,7 +14,8 @@ constexpr Duration kStepInterval = 50ms;
 constexpr Duration kMapInterval = 1s;
 constexpr Duration kRequestTimeout = 2s;
 // The shard remembers growing objects for 2 s.
-constexpr Duration kPollInterval = 500ms;
+constexpr Duration kPollInterval = 1s;
+constexpr Duration kFlashPollInterval = 200ms;
 constexpr Duration kScanPause = 5s;
 constexpr size_t kMaxCandidateCount = 8192;  // For each disk. The scan fills at most half.
 // Only the leader knows when a file is closed. A candidate that has been idle for long is asked about rarely.
@@ -75,15 +78,17 @@ void Backlog::PollDisk(const DiskInfo& info, Disk& disk) {
     request.first_object = disk.next_object;
   disk.next_poll_time = TimePoint::max();
   auto handle_reply = [this, &disk, request, now, pool = info.pool](const Result<InspectDiskReply>& reply) {
-    disk.next_poll_time = now + kPollInterval;
+    disk.next_poll_time = now + (IsFlashPool(context_.map(), pool) ? kFlashPollInterval : kPollInterval);
     if (!reply) return;
     disk.pressure = ClassifyPressure(IsFlashPool(context_.map(), pool), reply->used_fraction);
     if (disk.pressure >= Pressure::kFillingFlash) disk.next_poll_time = now;
-    for (const ObjectSummary& summary : reply->objects) RecordObject(disk, summary);
+    std::set<ObjectId> stored_objects;
+    for (const ObjectSummary& summary : reply->objects) {
+      stored_objects.insert(summary.object);
+      RecordObject(disk, summary);
+    }
     for (const ObjectId& object : request.objects) {
-      const auto candidate = disk.candidates.find(object);
-      if (candidate != disk.candidates.end() && candidate->second.inspection_time != executor_.GetTime())
-        disk.candidates.erase(candidate);
+      if (!stored_objects.contains(object)) disk.candidates.erase(object);
     }
     if (!request.first_object) return;
     // The leader need not hear of each small file that stays on flash.

@@ -3,13 +3,15 @@
 namespace fairfs {
 namespace {
 
-// Jobs begin to spill to hard disks at 70%.
+// A job that is alone is paced from 75% on.
 constexpr double kFillingFraction = 0.4;
 constexpr double kShortFraction = 0.6;
 // A temporary file is often deleted within this time.
 constexpr Duration kMinClosedAge = 10s;
-// A writer that is filling the segment returns to each of its objects sooner.
-constexpr Duration kMinIdleTime = 2s;
+// A writer that is filling the segment returns to each of its objects sooner. A paced one waits longer.
+constexpr Duration kMinIdleTime = 500ms;
+// Keeps a slow log from becoming many short bases.
+constexpr uint64_t kMinOpenBytes = 4 * kMiB;
 // An object's share is exact only to a few stripe units.
 constexpr double kMinFullFraction = 0.9;
 // A segment that takes long to fill should leave short flash in parts.
@@ -19,7 +21,9 @@ std::optional<Thoroughness> JudgeOpenFile(Pressure pressure, const ObjectActivit
                                           const ObjectState& state) {
   if (pressure < Pressure::kFillingFlash) return std::nullopt;
   const bool is_short = pressure == Pressure::kShortFlash;
-  if (activity.idle_time >= kMinIdleTime) return is_short ? Thoroughness::kNewData : Thoroughness::kDenseRuns;
+  const bool is_worth_a_base = activity.data_bytes >= kMinOpenBytes || activity.idle_time >= kMinClosedAge;
+  if (activity.idle_time >= kMinIdleTime && is_worth_a_base)
+    return is_short ? Thoroughness::kNewData : Thoroughness::kDenseRuns;
   const double fraction = static_cast<double>(activity.data_bytes) /
                           static_cast<double>(std::max<uint64_t>(state.share_bytes, 1));
   if (is_short && state.segment_length >= kMinPartitionedLength && fraction >= 0.25)

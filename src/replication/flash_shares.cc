@@ -15,6 +15,8 @@ constexpr double kAmpleFreeFraction = 0.3;
 // A job returns when the rules would let it stay with this fraction of the free space. Each return costs its
 // segments two moves.
 constexpr double kReturnFraction = 0.75;
+// A job is paced when the rules would make it spill with this fraction of the free space.
+constexpr double kPacingFraction = 0.6;
 constexpr uint64_t kUpdatesPerCapacity = 256;
 constexpr Duration kReconciliationInterval = 200ms;
 constexpr Duration kActiveTime = 10s;
@@ -76,6 +78,17 @@ void FlashShares::ReconcileBytes(double used_bytes) {
   other_bytes_ = used_bytes - job_bytes;
 }
 
+bool FlashShares::ExceedsShare(JobId id, const Job& job, double free_bytes, const StoreUsage& usage) const {
+  return free_bytes < kAmpleFreeFraction * static_cast<double>(usage.capacity_bytes) &&
+         job.stored_bytes * total_weight_ > kStoredBytesPerFreeByte * free_bytes * get_weight_(id);
+}
+
+bool FlashShares::IsNearShare(JobId job, const StoreUsage& usage) const {
+  const auto entry = jobs_.find(job);
+  return entry != jobs_.end() && !IsSpilling(job) &&
+         ExceedsShare(job, entry->second, kPacingFraction * static_cast<double>(usage.free_bytes), usage);
+}
+
 void FlashShares::Update(const StoreUsage& usage, TimePoint now) {
   if (!is_enabled_) return;
   bytes_until_update_ = static_cast<int64_t>(usage.capacity_bytes / kUpdatesPerCapacity);
@@ -96,18 +109,15 @@ void FlashShares::Update(const StoreUsage& usage, TimePoint now) {
   const auto is_active = [&](JobId id, const Job& job) {
     return IsSpilling(id) || now - job.write_time <= kActiveTime;
   };
-  double total_weight = 0;
-  for (const auto& [id, job] : jobs_) total_weight += is_active(id, job) ? get_weight_(id) : 0;
+  total_weight_ = 0;
+  for (const auto& [id, job] : jobs_) total_weight_ += is_active(id, job) ? get_weight_(id) : 0;
 
   std::vector<JobId> spilling_jobs;
   bool has_new_job = false;
   for (const auto& [id, job] : jobs_) {
     if (!is_active(id, job) || spilling_jobs.size() >= kMaxSpillingJobCount) continue;
     const double free_bytes = static_cast<double>(usage.free_bytes) * (IsSpilling(id) ? kReturnFraction : 1);
-    if (free_bytes >= kAmpleFreeFraction * static_cast<double>(usage.capacity_bytes) ||
-        job.stored_bytes <= kStoredBytesPerFreeByte * free_bytes * get_weight_(id) / total_weight) {
-      continue;
-    }
+    if (!ExceedsShare(id, job, free_bytes, usage)) continue;
     spilling_jobs.push_back(id);
     has_new_job |= !IsSpilling(id);
   }

@@ -33,6 +33,9 @@ class FlashShares {
   // Must also be called periodically.
   void Update(const StoreUsage& usage, TimePoint now);
 
+  bool is_enabled() const { return is_enabled_; }
+  // Whether the job would spill with a little less free space. See WritePacer.
+  bool IsNearShare(JobId job, const StoreUsage& usage) const;
   bool IsSpilling(JobId job) const { return std::ranges::binary_search(spilling_jobs_, job); }
   const std::vector<JobId>& spilling_jobs() const { return spilling_jobs_; }
   // For a spilling job's write to an unwritten unit. Returns true until the leader has sealed the object,
@@ -53,12 +56,14 @@ class FlashShares {
   };
 
   void ReconcileBytes(double used_bytes);
+  bool ExceedsShare(JobId id, const Job& job, double free_bytes, const StoreUsage& usage) const;
 
   std::function<double(JobId)> get_weight_ = [](JobId) { return 1; };
   std::function<void()> on_spill_ = [] {};
   bool is_enabled_ = false;
   absl::btree_map<JobId, Job> jobs_;
   double other_bytes_ = 0;  // Of forgotten jobs, of repairs, and from before a restart.
+  double total_weight_ = 0;  // Of the active jobs.
   int64_t bytes_until_update_ = 0;
   TimePoint reconciliation_time_;     // When ReconcileBytes is next due.
   std::vector<JobId> spilling_jobs_;  // Sorted.

@@ -10,8 +10,9 @@ constexpr Duration kWindowTimeout = 10s;
 
 }  // namespace
 
-RequestAdmitter::RequestAdmitter(Executor& executor, Transport& transport, RequestRecorder& recorder)
+RequestAdmitter::RequestAdmitter(Executor& executor, Transport& transport, RequestRecorder& recorder, bool paces_writes)
     : executor_(executor), transport_(transport), recorder_(recorder) {
+  if (paces_writes) pacer_.emplace(executor_);
   executor_.SchedulePeriodically(kWindowTimeout, [this] {
     absl::erase_if(windows_, [now = executor_.GetTime()](const auto& entry) {
       return entry.second.pending_bytes == 0 && now - entry.second.update_time > kWindowTimeout;
@@ -90,9 +91,10 @@ void RequestAdmitter::StartWrite(ServedDisk& disk, GroupReplica& replica, DiskId
                                  WriteRequest request, Buffer payload, ReplyCallback<WriteRequest> done) {
   const uint64_t size = payload.size();
   const RequestTag tag = request.tag;
+  const ObjectId object = request.target.object;
   windows_[{tag.job, secondary}].pending_bytes += size;
   replica.Write(std::move(request), std::move(payload),
-                [this, &disk, secondary, tag, size, admission_time = executor_.GetTime(),
+                [this, &disk, secondary, tag, object, size, admission_time = executor_.GetTime(),
                  done = std::move(done)](Result<WriteReply> reply) mutable {
                   const TimePoint now = executor_.GetTime();
                   CopyWindow& window = windows_[{tag.job, secondary}];
@@ -102,7 +104,10 @@ void RequestAdmitter::StartWrite(ServedDisk& disk, GroupReplica& replica, DiskId
                   FinishRequest(disk, tag, /*is_write=*/true, size, admission_time,
                                 reply ? &reply->receipt : nullptr);
                   if (!reply) return done(ForwardError(reply));
-                  done(WithPayload<WriteReply>{*reply});
+                  if (!pacer_) return done(WithPayload<WriteReply>{*reply});
+                  pacer_->PaceReply(disk, tag.job, object, [reply = *reply, done = std::move(done)]() mutable {
+                    done(WithPayload<WriteReply>{reply});
+                  });
                 });
 }
 

@@ -6,6 +6,7 @@
 #include "rpc/typed_rpc.h"
 #include "storage_server/request_recorder.h"
 #include "storage_server/served_disk.h"
+#include "storage_server/write_pacer.h"
 
 namespace fairfs {
 
@@ -26,7 +27,7 @@ struct AdmitCopyRequest {
 class RequestAdmitter {
  public:
   // The arguments must outlive this object.
-  RequestAdmitter(Executor& executor, Transport& transport, RequestRecorder& recorder);
+  RequestAdmitter(Executor& executor, Transport& transport, RequestRecorder& recorder, bool paces_writes);
 
   // These pass the request to `replica`, or reply that it is deferred.
   void AdmitRead(ServedDisk& disk, GroupReplica& replica, const ReadRequest& request,
@@ -58,6 +59,7 @@ class RequestAdmitter {
   Executor& executor_;
   Transport& transport_;
   RequestRecorder& recorder_;
+  std::optional<WritePacer> pacer_;
   absl::node_hash_map<std::pair<JobId, DiskId>, CopyWindow> windows_;
 };
 

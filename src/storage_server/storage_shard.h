@@ -28,6 +28,7 @@ struct ShardOptions {
   // them.
   std::function<void(const std::vector<Address>& metadata_addresses)> on_replaced_metadata;
   SegmentMigrator migrate_segment;  // May be null.
+  bool paces_writes = false;  // See WritePacer. It needs automatic migration.
 };
 
 // Routes requests to the replicas on its disks. Performs I/O only through its arguments.
@@ -78,7 +79,7 @@ class StorageShard final : private HeartbeatSender::Listener {
   HeartbeatSender heartbeats_;
   CounterExchange counters_;
   RequestRecorder recorder_{executor_};
-  RequestAdmitter admitter_{executor_, transport_, recorder_};
+  RequestAdmitter admitter_{executor_, transport_, recorder_, options_.paces_writes};
   std::vector<std::unique_ptr<ServedDisk>> disks_;
   std::map<uint32_t, std::string> open_failures_;
   ChunkService chunks_{executor_, dispatcher_, admitter_, [this](DiskId id) { return FindDisk(id); }};

@@ -330,7 +330,6 @@ TEST_F(MigrationScenario, DeletionRemovesTheChunksOnceTheFileIsClosed) {
 TEST_F(MigrationScenario, MigratedDataSurvivesTheLossOfBothServersOfItsGroup) {
   StartCluster();
   ASSERT_OK(cluster_->MigrateFile(0));
-  CloseEverywhere();
   WipeDisks(*primary_);
   WipeDisks(*secondary_);
   ExpectRuns(0, kLength, {{0, kLength, first_write_}});

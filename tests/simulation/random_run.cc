@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/ids.h"
+#include "simulation/migration_load.h"
 #include "simulation/move_pressure.h"
 
 namespace fairfs {
@@ -84,10 +85,11 @@ Result<void> WaitForEqualReplicas(SimulatedCluster& cluster) {
 }
 
 Result<void> RunPhases(SimulatedCluster& cluster, const OperationMix& mix, OperationGenerator& generator,
-                       FaultSchedule& faults, Duration& max_healthy_latency) {
+                       FaultSchedule& faults, MigrationLoad* migration, Duration& max_healthy_latency) {
   Random& random = cluster.random();
   FAIRFS_RETURN_IF_ERROR(cluster.WaitUntilSettled());
   for (uint32_t file = 0; file < mix.file_count; ++file) FAIRFS_RETURN_IF_ERROR(cluster.CreateFile(file));
+  if (migration != nullptr) FAIRFS_RETURN_IF_ERROR(migration->Start());
   const double short_timeout_probability = random.DrawChance(0.5) ? 0.5 * random.DrawFraction() : 0;
   // Large writes with little think time fill the logs, so that faults interrupt the cleaner.
   const bool is_heavy = mix.max_length > kMinStripeUnit && random.DrawChance(0.5);
@@ -110,16 +112,18 @@ Result<void> RunPhases(SimulatedCluster& cluster, const OperationMix& mix, Opera
   spdlog::info("stopping the load");
   for (ClientHost& client : cluster.client_hosts()) client.StopLoad();
   FAIRFS_RETURN_IF_ERROR(WaitForClients(cluster));
+  if (migration != nullptr) FAIRFS_RETURN_IF_ERROR(migration->Finish());
   for (const Operation& read : generator.ListFinalReads()) cluster.client_hosts().back().Submit(read);
   FAIRFS_RETURN_IF_ERROR(WaitForClients(cluster));
   FAIRFS_RETURN_IF_ERROR(CheckLatencies(cluster, settle_time, max_healthy_latency));
-  return WaitForEqualReplicas(cluster);
+  FAIRFS_RETURN_IF_ERROR(WaitForEqualReplicas(cluster));
+  return migration != nullptr ? migration->CheckNothingRemains() : Result<void>();
 }
 
 }  // namespace
 
-RunReport RunSimulation(uint64_t seed, PlantedBug bug, bool has_move_pressure,
-                        std::optional<FaultKind> only_fault, bool has_flash) {
+RunReport RunSimulation(uint64_t seed, const RunOptions& run) {
+  const auto [bug, has_move_pressure, only_fault, has_flash, has_migration] = run;
   Random random(MixBits(seed));
   OperationMix mix = DrawOperationMix(random);
   if (has_move_pressure) SpreadOperations(random, mix);
@@ -131,17 +135,20 @@ RunReport RunSimulation(uint64_t seed, PlantedBug bug, bool has_move_pressure,
     options.flash_host_count = random.DrawBetween(2, options.storage_host_count);
     options.flash.size = options.disk.size;
   }
+  if (has_migration) MigrationLoad::DrawOptions(random, options);
   const std::unique_ptr<SimulatedCluster> cluster = CreateCluster(seed, options, bug);
   if (has_move_pressure) ApplyMovePressure(*cluster);
   if (has_flash) ApplyFlashPressure(*cluster);
+  const auto migration = has_migration ? std::make_unique<MigrationLoad>(*cluster, mix.file_count) : nullptr;
   FaultSchedule faults(*cluster);
   if (only_fault) faults.RestrictTo(*only_fault);
   Duration max_healthy_latency{};
-  const Result<void> result = RunPhases(*cluster, mix, generator, faults, max_healthy_latency);
+  const Result<void> result = RunPhases(*cluster, mix, generator, faults, migration.get(), max_healthy_latency);
   RunReport report{.violations = cluster->ListViolations(),
                    .digest = cluster->scheduler().digest(),
                    .operation_count = cluster->history().operations().size(),
                    .event_count = cluster->scheduler().event_count(),
+                   .base_count = migration ? migration->commit_count() : 0,
                    .virtual_time = cluster->scheduler().GetTime().time_since_epoch(),
                    .max_healthy_latency = max_healthy_latency,
                    .fault_counts = faults.counts()};

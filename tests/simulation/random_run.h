@@ -11,14 +11,20 @@ struct RunReport {
   uint64_t digest = 0;
   uint64_t operation_count = 0;
   uint64_t event_count = 0;
+  uint64_t base_count = 0;  // That migrations have committed.
   Duration virtual_time{};
   Duration max_healthy_latency{};  // Of the operations that began after the last fault.
   FaultCounts fault_counts{};
 };
 
-// See ApplyMovePressure for `has_move_pressure`. `only_fault` must be a kind that may overlap. With
-// `has_flash`, two or more hosts have a flash drive; see ApplyFlashPressure.
-RunReport RunSimulation(uint64_t seed, PlantedBug bug = PlantedBug::kNone, bool has_move_pressure = false,
-                        std::optional<FaultKind> only_fault = {}, bool has_flash = false);
+struct RunOptions {
+  PlantedBug bug = PlantedBug::kNone;
+  bool has_move_pressure = false;       // See ApplyMovePressure.
+  std::optional<FaultKind> only_fault;  // A kind that may overlap.
+  bool has_flash = false;               // On two or more hosts; see ApplyFlashPressure.
+  bool has_migration = false;           // See MigrationLoad.
+};
+
+RunReport RunSimulation(uint64_t seed, const RunOptions& run = {});
 
 }  // namespace fairfs

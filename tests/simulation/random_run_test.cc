@@ -32,7 +32,7 @@ TEST_F(RandomRunTest, FindsPlantedBugs) {
     for (std::thread& thread : threads) {
       thread = std::thread([&] {
         for (uint64_t seed = next_seed++; seed <= kLastSeed && !is_found; seed = next_seed++)
-          if (!RunSimulation(seed, bug).violations.empty()) is_found = true;
+          if (!RunSimulation(seed, {bug}).violations.empty()) is_found = true;
       });
     }
     for (std::thread& thread : threads) thread.join();
@@ -44,7 +44,7 @@ TEST_F(RandomRunTest, FindsPlantedBugs) {
 TEST_F(RandomRunTest, FindsReadWithoutLease) {
   constexpr uint64_t kLastSeed = 300;
   const auto has_violation = [](uint64_t seed, PlantedBug bug) {
-    return !RunSimulation(seed, bug, /*has_move_pressure=*/false, FaultKind::kIsolation).violations.empty();
+    return !RunSimulation(seed, {.bug = bug, .only_fault = FaultKind::kIsolation}).violations.empty();
   };
   uint64_t seed = 1;
   while (seed <= kLastSeed && !has_violation(seed, PlantedBug::kReadWithoutLease)) ++seed;
@@ -56,7 +56,7 @@ TEST_F(RandomRunTest, FindsPlantedBugsOfMoves) {
   constexpr uint64_t kLastSeed = 100;
   for (const PlantedBug bug : {PlantedBug::kSealForgetsRange, PlantedBug::kSealDoesNotFence}) {
     uint64_t seed = 1;
-    while (seed <= kLastSeed && RunSimulation(seed, bug, /*has_move_pressure=*/true).violations.empty())
+    while (seed <= kLastSeed && RunSimulation(seed, {.bug = bug, .has_move_pressure = true}).violations.empty())
       ++seed;
     EXPECT_LE(seed, kLastSeed) << kPlantedBugNames.at(static_cast<size_t>(bug));
   }

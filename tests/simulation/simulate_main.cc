@@ -21,9 +21,7 @@ struct Options {
   uint64_t first_seed = 1;
   uint64_t seed_count = 1;
   uint32_t job_count = 1;
-  PlantedBug bug = PlantedBug::kNone;
-  bool has_move_pressure = false;
-  bool has_flash = false;
+  RunOptions run;
   spdlog::level::level_enum log_level = spdlog::level::off;
 };
 
@@ -33,6 +31,7 @@ struct Progress {
   std::atomic<uint64_t> failed_count;
   std::atomic<uint64_t> operation_count;
   std::atomic<uint64_t> event_count;
+  std::atomic<uint64_t> base_count;
   std::atomic<uint64_t> virtual_ms;
   std::array<std::atomic<uint64_t>, kFaultNames.size()> fault_counts;
   std::array<std::atomic<uint64_t>, kMaxJobCount> running_seeds;
@@ -51,10 +50,10 @@ void RunWorker(const Options& options, uint32_t worker_index, Progress& progress
     const uint64_t seed = options.first_seed + index;
     progress.running_seeds[worker_index] = seed;
     alarm(kSeedTimeoutSeconds);
-    RunReport report = RunSimulation(seed, options.bug, options.has_move_pressure, {}, options.has_flash);
+    RunReport report = RunSimulation(seed, options.run);
     const bool is_replayed = seed % kReplayPeriod == 0 && options.log_level == spdlog::level::off;
     if (is_replayed &&
-        RunSimulation(seed, options.bug, options.has_move_pressure, {}, options.has_flash).digest !=
+        RunSimulation(seed, options.run).digest !=
             report.digest) {
       report.violations.emplace_back("a second run of the seed differs from the first");
     }
@@ -64,6 +63,7 @@ void RunWorker(const Options& options, uint32_t worker_index, Progress& progress
     slowest_run = std::max(slowest_run, {report.max_healthy_latency, seed});
     progress.operation_count += report.operation_count;
     progress.event_count += report.event_count;
+    progress.base_count += report.base_count;
     progress.virtual_ms += report.virtual_time / 1ms;
     for (size_t kind = 0; kind < kFaultNames.size(); ++kind)
       progress.fault_counts[kind] += report.fault_counts[kind];
@@ -103,9 +103,9 @@ int RunSeeds(const Options& options) {
   } else {
     RunWorkers(options, progress);
   }
-  fmt::print("{} of {} seeds failed; {} operations, {} events, {} s of virtual time\nfaults:",
+  fmt::print("{} of {} seeds failed; {} operations, {} events, {} bases, {} s of virtual time\nfaults:",
              progress.failed_count.load(), options.seed_count, progress.operation_count.load(),
-             progress.event_count.load(), progress.virtual_ms / 1000);
+             progress.event_count.load(), progress.base_count.load(), progress.virtual_ms / 1000);
   for (size_t kind = 0; kind < kFaultNames.size(); ++kind) {
     fmt::print(" {} {}", kFaultNames[kind], progress.fault_counts[kind].load());
   }
@@ -130,12 +130,13 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(1U, kMaxJobCount));
   app.add_option("--planted-bug", bug_name, "A bug that the checks should detect")
       ->check(CLI::IsMember(std::vector<std::string>(kPlantedBugNames.begin(), kPlantedBugNames.end())));
-  app.add_flag("--move-pressure", options.has_move_pressure, "Makes the leader move segments all the time");
-  app.add_flag("--flash", options.has_flash, "Adds flash drives, which often claim to be full");
+  app.add_flag("--move-pressure", options.run.has_move_pressure, "Makes the leader move segments all the time");
+  app.add_flag("--flash", options.run.has_flash, "Adds flash drives, which often claim to be full");
+  app.add_flag("--migration", options.run.has_migration, "Migrates the files to erasure-coded bases all the time");
   app.add_option("--log-level", log_level, "info: faults and membership; debug: operations; trace: messages")
       ->check(CLI::IsMember({"off", "info", "debug", "trace"}));
   CLI11_PARSE(app, argc, argv);
-  options.bug =
+  options.run.bug =
       static_cast<PlantedBug>(std::ranges::find(kPlantedBugNames, bug_name) - kPlantedBugNames.begin());
   options.log_level = spdlog::level::from_str(log_level);
   return RunSeeds(options);

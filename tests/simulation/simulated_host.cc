@@ -70,6 +70,7 @@ void StorageHost::StartComponents() {
   options.metadata_addresses = context().metadata_addresses;
   options.disk.store = store_options_;
   if (std::optional<MigrationOptions> migration = context().migration) {
+    options.paces_writes = migration->config.is_automatic;
     migration->server = id_;
     migration->shard_address = GetAddress();
     migration->metadata_addresses = context().metadata_addresses;

@@ -1,0 +1,43 @@
+# The migration worker, and when data migrates
+
+**Problem.** Flash holds a few checkpoints, and two copies on hard disks give a sustained checkpoint at most 1,200 MiB/s on 12 disks, where 8+2 allows 1,920.
+[The protocol](migration-protocol.md) was modelled, but nothing ran it.
+
+## The leader
+
+| Decision | Instead of | Why |
+| --- | --- | --- |
+| Bases are in the segment's record | A table of their own | One read serves a layout, and a truncation or deletion already visits those records. Segment 0 gets a record with its first base |
+| Attempts are keyed by file, segment and id, with an index by id | The id alone | A new attempt must find those that it overlaps, and a disk knows only the id |
+| A *claim* in the leader's memory gives a segment to one worker | An owner by hash | An owner whose object is empty never sees the segment. Safety does not use claims, and half of the random runs disable them |
+| The leader sends evictions and deletions, from a queue for each group and disk | The worker | They must outlive it, and one offline disk must not delay the others |
+| Each term raises the base id to a multiple of the wall time | Raising it at a restore | A leader cannot know that its log was rolled back |
+| The job that last opened the file for writing is charged | The job of each extent | Extents do not name it |
+| A segment's floor stays 0 until its file has had a base or a restore | Always setting it | Reads of other files then need no list of unwritten ranges |
+
+Three rules were not in the model. An attempt names the generation of its *layout*, because the worker attributes each object's data by that layout, and a later move can return a unit
+to a group. The commit adds the groups that a move has brought in, so that they too refuse layouts without the base. A base with stored zeros is refused while the
+file has a writer or lost ranges, because the zeros would stand for an append in flight or for lost data.
+
+**Rejected: a stamp "the file has had no writer since all of this segment was encoded"**, to read past a lost group. Segments that migrate while their file is open would have needed
+a second pass and a table of such files. [Retirement](retirement.md) needs neither.
+
+## The worker
+
+It runs on the storage server's main thread, with three threads for copies, checksums and parity. A *batch* is 16 MiB of each chunk of a set. It is read in file order, encoded, and then
+sent all at once, so each disk gets a long run. A worker holds at most 768 MiB, and one job 512 MiB of that.
+
+It reads with the claim's layout and never fetches another, and opens no handle, which would keep a deleted file alive and update its access time.
+Each reply's checksum is recomputed in the task that has verified it, and compared again after the chunk's checksums exist. Data from an old base is covered only from its arrival
+on, so a bit that flips inside a degraded read's decoding is not caught.
+
+## Finding work
+
+Each worker polls its own disks for growing objects, and pages through the others. It asks the leader about them in batches, and decides alone. The table in
+[pools](../docs/pools.md#migration) has the thresholds. An object that is nearly as large as its share and has stopped changing triggers the snapshot of all objects,
+so that 2,000 open segments cause no snapshots while they fill.
+
+## Pacing
+
+A job near its share of a drive gets its *replies* late. Holding the requests would have aged them past their checks, and a deferral makes clients send the payload again.
+
