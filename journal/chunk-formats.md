@@ -56,15 +56,7 @@ A truncation with a higher version than V cancels an eviction's `data_end`. A se
 
 [The protocol](migration-protocol.md) has the steps and the rules, and its model is their definition. This section says which of them the records already enforce, and which they leave to the caller.
 
-**Migration.** The worker takes each object's snapshot, once its group has two full copies, and *then* lists the extents and calls `PlanBase`. The data ranges must include those of the
-replaced bases up to their `end`, and `has_exact_holes` must be false if theirs is. The request names the generation and the bases that the worker listed from; `AttemptRecord` does not store those bases.
-The leader compares them, issues the `BaseId` from a counter that `SkipIssuedNumbers` raises, checks `ValidateAttempt` and a trial `CommitBase`, aborts overlapping attempts, and logs the new one.
-It starts none during a truncation. Nothing has a metadata key yet.
-For each code set the worker computes block checksums of what it has read, *then* checks the read's own checksum, calls `EncodeParity`, and uploads.
-The commit checks that the attempt is still `kWriting`, each `SealChunkReply::incarnation`, and that no set's `modified_version` exceeds the base's `table_version`.
-`CommitBase` itself refuses only a base without data, a partial overlap, and an id below the floor or an overlapping base.
-The bases that it and `TruncateBases` return become attempts in state `kDeleting` in the same log entry, so an eviction record may name a base that is gone.
-Allocation, truncation and a restore must set the segment's floor.
+**Migration** is [built](migration.md).
 
 **Replication.** The store applies `EvictExtentsRecord`, but no request carries it. Catch-up, merges and fsck must copy `Store::ListEvictions`, also after they drop an
 object or discard a hole; the digest already differs until they do. Reads and conditional writes must name `GetKnownBase`, and be refused below `ReadPlan::required_base`.

@@ -100,7 +100,8 @@ Result<EmptyReply> MigrationTable::Execute(Operation& operation, const ReleaseCl
 ObjectState MigrationTable::DescribeObject(Transaction& transaction, const ObjectId& object) const {
   const Result<Inode> inode = LoadInode(transaction, object.file);
   const Result<CodeTableId> table = inode ? ChooseCodeTable(cluster_.map(), *inode) : ForwardError(inode);
-  if (!table || WouldCrowdPool(cluster_, object.group, *cluster_.map().FindCodeTable(*table), inode->attributes.size))
+  if (!table ||
+      WouldCrowdPool(cluster_, object.group, *cluster_.map().FindCodeTable(*table), inode->attributes.size))
     return {};
   const ByteRange range = GetSegmentRange(object.segment, inode->segment_size);
   ObjectState state{.may_migrate = true,

@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kSlotsPerServer = 4;
 constexpr size_t kMaxSegmentsInProgress = 4096;  // Of one file.
+constexpr uint32_t kMaxNoSpaceCount = 10;
 constexpr Duration kRequestTimeout = 4s;
 constexpr Duration kRefreshInterval = 2s;
 constexpr Duration kAvoidanceTime = 10s;  // Of a server that has not answered.
@@ -64,7 +65,11 @@ Coroutine FileMigrator::MigrateSegment(MigrateSegmentRequest request, Callback<v
       result = co_await AwaitCallback<void>(
           [&](auto resume) { RunCommand(*server, request, progress_time, std::move(resume)); });
     }
-    if (result || ClassifyError(result.error().code) == ErrorClass::kPermanent) break;
+    if (result) break;
+    // Other code sets may have space.
+    const bool may_find_space =
+        result.error().code == ErrorCode::kNoSpace && failure_count < kMaxNoSpaceCount;
+    if (!may_find_space && ClassifyError(result.error().code) == ErrorClass::kPermanent) break;
     // Another server is migrating the segment, or a client has changed it.
     if (result.error().code == ErrorCode::kWouldBlock) progress_time = executor_.GetTime();
     if (executor_.GetTime() - progress_time >= timeout_) break;
@@ -91,7 +96,9 @@ Coroutine FileMigrator::RunCommand(Server& server, MigrateSegmentRequest request
   // A long segment whose attempt fails late gets another one.
   if (counted_bytes != 0) progress_time = std::max(progress_time, executor_.GetTime() - timeout_ / 2);
   encoded_bytes_ -= counted_bytes;
-  if (reply.error().code != ErrorCode::kWouldBlock) server.failure_time = executor_.GetTime();
+  // The server that has met a full disk avoids it.
+  if (reply.error().code != ErrorCode::kWouldBlock && reply.error().code != ErrorCode::kNoSpace)
+    server.failure_time = executor_.GetTime();
   done(ForwardError(reply));
 }
 

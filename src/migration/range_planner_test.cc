@@ -20,7 +20,8 @@ ByteRange MakeRange(uint64_t begin_mib, uint64_t end_mib) {
 }
 
 BaseRecord MakeBase(uint64_t id, ByteRange range) {
-  return {.id = BaseId{id}, .range = range, .end = range.end, .data_ranges = {range}, .retired_end = range.end};
+  return {
+      .id = BaseId{id}, .range = range, .end = range.end, .data_ranges = {range}, .retired_end = range.end};
 }
 
 std::vector<ByteRange> Choose(const SegmentBases& bases, const std::vector<ByteRange>& stored,

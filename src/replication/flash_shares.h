@@ -62,7 +62,7 @@ class FlashShares {
   std::function<void()> on_spill_ = [] {};
   bool is_enabled_ = false;
   absl::btree_map<JobId, Job> jobs_;
-  double other_bytes_ = 0;  // Of forgotten jobs, of repairs, and from before a restart.
+  double other_bytes_ = 0;   // Of forgotten jobs, of repairs, and from before a restart.
   double total_weight_ = 0;  // Of the active jobs.
   int64_t bytes_until_update_ = 0;
   TimePoint reconciliation_time_;     // When ReconcileBytes is next due.

@@ -10,7 +10,8 @@ constexpr Duration kWindowTimeout = 10s;
 
 }  // namespace
 
-RequestAdmitter::RequestAdmitter(Executor& executor, Transport& transport, RequestRecorder& recorder, bool paces_writes)
+RequestAdmitter::RequestAdmitter(Executor& executor, Transport& transport, RequestRecorder& recorder,
+                                 bool paces_writes)
     : executor_(executor), transport_(transport), recorder_(recorder) {
   if (paces_writes) pacer_.emplace(executor_);
   executor_.SchedulePeriodically(kWindowTimeout, [this] {
@@ -93,22 +94,22 @@ void RequestAdmitter::StartWrite(ServedDisk& disk, GroupReplica& replica, DiskId
   const RequestTag tag = request.tag;
   const ObjectId object = request.target.object;
   windows_[{tag.job, secondary}].pending_bytes += size;
-  replica.Write(std::move(request), std::move(payload),
-                [this, &disk, secondary, tag, object, size, admission_time = executor_.GetTime(),
-                 done = std::move(done)](Result<WriteReply> reply) mutable {
-                  const TimePoint now = executor_.GetTime();
-                  CopyWindow& window = windows_[{tag.job, secondary}];
-                  window.Decay(now);
-                  window.pending_bytes -= size;
-                  if (reply && now - admission_time < kQuickWriteTime) window.quick_bytes += size;
-                  FinishRequest(disk, tag, /*is_write=*/true, size, admission_time,
-                                reply ? &reply->receipt : nullptr);
-                  if (!reply) return done(ForwardError(reply));
-                  if (!pacer_) return done(WithPayload<WriteReply>{*reply});
-                  pacer_->PaceReply(disk, tag.job, object, [reply = *reply, done = std::move(done)]() mutable {
-                    done(WithPayload<WriteReply>{reply});
-                  });
-                });
+  replica.Write(
+      std::move(request), std::move(payload),
+      [this, &disk, secondary, tag, object, size, admission_time = executor_.GetTime(),
+       done = std::move(done)](Result<WriteReply> reply) mutable {
+        const TimePoint now = executor_.GetTime();
+        CopyWindow& window = windows_[{tag.job, secondary}];
+        window.Decay(now);
+        window.pending_bytes -= size;
+        if (reply && now - admission_time < kQuickWriteTime) window.quick_bytes += size;
+        FinishRequest(disk, tag, /*is_write=*/true, size, admission_time, reply ? &reply->receipt : nullptr);
+        if (!reply) return done(ForwardError(reply));
+        if (!pacer_) return done(WithPayload<WriteReply>{*reply});
+        pacer_->PaceReply(disk, tag.job, object, [reply = *reply, done = std::move(done)]() mutable {
+          done(WithPayload<WriteReply>{reply});
+        });
+      });
 }
 
 }  // namespace fairfs

@@ -28,7 +28,7 @@ struct ShardOptions {
   // them.
   std::function<void(const std::vector<Address>& metadata_addresses)> on_replaced_metadata;
   SegmentMigrator migrate_segment;  // May be null.
-  bool paces_writes = false;  // See WritePacer. It needs automatic migration.
+  bool paces_writes = false;        // See WritePacer. It needs automatic migration.
 };
 
 // Routes requests to the replicas on its disks. Performs I/O only through its arguments.

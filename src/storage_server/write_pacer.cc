@@ -8,8 +8,9 @@ namespace {
 constexpr Duration kCheckInterval = 2ms;
 constexpr Duration kMaxDelay = 900ms;
 constexpr Duration kStateLifetime = 30s;
-// Interleaved ranks drift apart, and a segment can migrate only once the last has passed it. So those that are
-// ahead of a segment that was written within this time wait first, as if only this part of the space were free.
+// Interleaved ranks drift apart, and a segment can migrate only once the last has passed it. So those that
+// are ahead of a segment that was written within this time wait first, as if only this part of the space were
+// free.
 constexpr Duration kPositionLifetime = 100ms;
 constexpr double kFreeFractionIfAhead = 2.0 / 3;
 
@@ -18,7 +19,8 @@ bool IsOutOfRoom(ServedDisk& disk, JobId job, bool is_ahead) {
   const DiskContext& context = disk.replicas()->context();
   if (!context.flash_shares.is_enabled()) return false;
   StoreUsage usage = context.GetStore().GetUsage();
-  if (is_ahead) usage.free_bytes = static_cast<uint64_t>(kFreeFractionIfAhead * static_cast<double>(usage.free_bytes));
+  if (is_ahead)
+    usage.free_bytes = static_cast<uint64_t>(kFreeFractionIfAhead * static_cast<double>(usage.free_bytes));
   if (!context.flash_shares.IsNearShare(job, usage)) return false;
   const PoolInfo* pool = context.map.FindPool(GetCapacityPool(context.map));
   return pool != nullptr && pool->code_table;
@@ -80,7 +82,8 @@ void WritePacer::CheckReplies(State& state) {
     is_waiting |= is_out_of_room;
   }
   state.is_check_scheduled = is_waiting;
-  if (is_waiting) executor_.ScheduleAfter(kCheckInterval, lifetime_.Guard([this, &state] { CheckReplies(state); }));
+  if (is_waiting)
+    executor_.ScheduleAfter(kCheckInterval, lifetime_.Guard([this, &state] { CheckReplies(state); }));
 }
 
 }  // namespace fairfs

@@ -56,11 +56,17 @@ void MigrationLoad::InterceptCall(const InterceptedCall& call) {
     request.claim.id = 1;
     call.request.body = Encode(request);
   }
+  if (call.request.type == ChangeGroupRequest::kType)
+    has_accepted_loss_ |= !Decode<ChangeGroupRequest>(call.request.body).value().replacement;
   if (call.request.type != CommitAttemptRequest::kType || !call.done) return;
   call.done = [this, done = std::move(call.done)](Result<Message> reply) mutable {
     commit_count_ += reply ? 1 : 0;
     done(std::move(reply));
   };
+}
+
+bool MigrationLoad::IsAcceptedLoss(std::string_view message) const {
+  return has_accepted_loss_ && message.find(" may have lost ") != std::string_view::npos;
 }
 
 Result<void> MigrationLoad::Start() {
@@ -122,11 +128,13 @@ Result<void> MigrationLoad::Finish() {
                      pending_count_);
   for (uint32_t file = 0; file <= log_file_; ++file) {
     const Result<void> migrated = cluster_.MigrateFile(file);
-    if (migrated || migrated.error().code == ErrorCode::kNotFound) continue;
+    if (migrated || migrated.error().code == ErrorCode::kNotFound || IsAcceptedLoss(migrated.error().message))
+      continue;
     return MakeError(migrated.error().code, "file {} cannot migrate in a healthy cluster: {}", file,
                      migrated.error().message);
   }
-  return CheckAppends();
+  const Result<void> checked = CheckAppends();
+  return checked || IsAcceptedLoss(checked.error().message) ? Result<void>() : checked;
 }
 
 // An append that has lost its lock may leave a gap of zeros.

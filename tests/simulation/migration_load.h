@@ -23,6 +23,10 @@ class MigrationLoad {
   // none remain.
   Result<void> CheckNothingRemains();
 
+  // After an administrator has accepted the loss of a group, its writes on top of a base give EIO, even if
+  // the remaining copy has them all (journal/retirement.md). Returns whether `message` is that error.
+  bool IsAcceptedLoss(std::string_view message) const;
+
   uint64_t commit_count() const { return commit_count_; }
 
  private:
@@ -44,6 +48,7 @@ class MigrationLoad {
   std::optional<Error> append_error_;
   size_t pending_count_ = 0;  // Of migrations and appends.
   uint64_t commit_count_ = 0;
+  bool has_accepted_loss_ = false;
   bool is_stopped_ = false;
 };
 

@@ -143,7 +143,8 @@ RunReport RunSimulation(uint64_t seed, const RunOptions& run) {
   FaultSchedule faults(*cluster);
   if (only_fault) faults.RestrictTo(*only_fault);
   Duration max_healthy_latency{};
-  const Result<void> result = RunPhases(*cluster, mix, generator, faults, migration.get(), max_healthy_latency);
+  const Result<void> result =
+      RunPhases(*cluster, mix, generator, faults, migration.get(), max_healthy_latency);
   RunReport report{.violations = cluster->ListViolations(),
                    .digest = cluster->scheduler().digest(),
                    .operation_count = cluster->history().operations().size(),
@@ -152,6 +153,10 @@ RunReport RunSimulation(uint64_t seed, const RunOptions& run) {
                    .virtual_time = cluster->scheduler().GetTime().time_since_epoch(),
                    .max_healthy_latency = max_healthy_latency,
                    .fault_counts = faults.counts()};
+  if (migration)
+    std::erase_if(report.violations, [&](const std::string& text) {
+      return migration->IsAcceptedLoss(text) && text.starts_with("the error is not retryable");
+    });
   if (!result) report.violations.push_back(result.error().message);
   return report;
 }

@@ -56,7 +56,8 @@ TEST_F(RandomRunTest, FindsPlantedBugsOfMoves) {
   constexpr uint64_t kLastSeed = 100;
   for (const PlantedBug bug : {PlantedBug::kSealForgetsRange, PlantedBug::kSealDoesNotFence}) {
     uint64_t seed = 1;
-    while (seed <= kLastSeed && RunSimulation(seed, {.bug = bug, .has_move_pressure = true}).violations.empty())
+    while (seed <= kLastSeed &&
+           RunSimulation(seed, {.bug = bug, .has_move_pressure = true}).violations.empty())
       ++seed;
     EXPECT_LE(seed, kLastSeed) << kPlantedBugNames.at(static_cast<size_t>(bug));
   }

@@ -52,9 +52,7 @@ void RunWorker(const Options& options, uint32_t worker_index, Progress& progress
     alarm(kSeedTimeoutSeconds);
     RunReport report = RunSimulation(seed, options.run);
     const bool is_replayed = seed % kReplayPeriod == 0 && options.log_level == spdlog::level::off;
-    if (is_replayed &&
-        RunSimulation(seed, options.run).digest !=
-            report.digest) {
+    if (is_replayed && RunSimulation(seed, options.run).digest != report.digest) {
       report.violations.emplace_back("a second run of the seed differs from the first");
     }
     if (!report.violations.empty())
@@ -130,9 +128,11 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(1U, kMaxJobCount));
   app.add_option("--planted-bug", bug_name, "A bug that the checks should detect")
       ->check(CLI::IsMember(std::vector<std::string>(kPlantedBugNames.begin(), kPlantedBugNames.end())));
-  app.add_flag("--move-pressure", options.run.has_move_pressure, "Makes the leader move segments all the time");
+  app.add_flag("--move-pressure", options.run.has_move_pressure,
+               "Makes the leader move segments all the time");
   app.add_flag("--flash", options.run.has_flash, "Adds flash drives, which often claim to be full");
-  app.add_flag("--migration", options.run.has_migration, "Migrates the files to erasure-coded bases all the time");
+  app.add_flag("--migration", options.run.has_migration,
+               "Migrates the files to erasure-coded bases all the time");
   app.add_option("--log-level", log_level, "info: faults and membership; debug: operations; trace: messages")
       ->check(CLI::IsMember({"off", "info", "debug", "trace"}));
   CLI11_PARSE(app, argc, argv);

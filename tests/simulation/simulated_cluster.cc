@@ -6,6 +6,7 @@
 #include "metadata/issued_numbers.h"
 #include "metadata/peer_messages.h"
 #include "migration/file_migrator.h"
+#include "protocol/chunk_messages.h"
 #include "protocol/pools.h"
 #include "protocol/storage_messages.h"
 #include "replication/group_recovery.h"
@@ -34,6 +35,22 @@ std::string DescribeObjects(const std::vector<ObjectSummary>& objects) {
                         summary.data_bytes, summary.digest);
   }
   return text;
+}
+
+// A disk repairs a damaged chunk after it has reported the damage.
+Result<void> ScrubChunks(SimulatedCluster& cluster, const ClusterMap& map) {
+  Result<void> result;
+  for (const DiskInfo& disk : map.disks) {
+    if (!disk.IsPlaceable()) continue;
+    const Result<ListChunksReply> page = cluster.CallServer(disk.address, ListChunksRequest{disk.id});
+    FAIRFS_RETURN_IF_ERROR(page);
+    for (const ChunkSummary& chunk : page->chunks) {
+      const auto reply =
+          cluster.CallServer(disk.address, InspectChunkRequest{disk.id, chunk.id, /*is_scrub=*/true});
+      if (!reply && reply.error().code != ErrorCode::kNotFound) result = ForwardError(reply);
+    }
+  }
+  return result;
 }
 
 }  // namespace
@@ -299,7 +316,7 @@ Result<void> SimulatedCluster::ScrubObjects(const ClusterMap& map) {
       }
     }
   }
-  return result;
+  return result && context_.migration ? ScrubChunks(*this, map) : result;
 }
 
 Result<void> SimulatedCluster::CheckReplicasAreEqual(const ClusterMap& map) {
