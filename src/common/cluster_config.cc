@@ -65,6 +65,11 @@ std::string FormatBaseline(const SchedulerConfig& config) {
   return text.empty() ? text : "\n[baseline]\n" + text;
 }
 
+const std::string& GetShardHost(const StorageServerConfig& server, uint32_t shard_index) {
+  return server.shard_hosts.empty() ? server.host
+                                    : server.shard_hosts[shard_index % server.shard_hosts.size()];
+}
+
 // Reads the sections of one file, and rejects a port or path that two of them use on the same host.
 class ConfigReader {
  public:
@@ -88,7 +93,7 @@ class ConfigReader {
     StorageServerConfig server;
     table.Require({"host", "port", "disks"});
     table.ReadString("host", server.host);
-    if (!ParseAddress(FormatAddress(server.host, 1)) || IsWildcard(server.host)) {
+    if (!IsReachableHost(server.host)) {
       table.Reject("host", "expected a host name or IP address that clients can reach, without a port");
     }
     host_ = server.host = absl::AsciiStrToLower(server.host);
@@ -100,10 +105,20 @@ class ConfigReader {
     if (server.disks.empty()) table.Reject("disks", "expected at least one disk, also for a drained server");
     server.shard_count = ComputeDefaultShardCount(server.disks);
     table.ReadInteger("shard_count", server.shard_count, 1, static_cast<int64_t>(server.disks.size()));
+    table.ReadStringList("shard_hosts", server.shard_hosts);
+    for (std::string& host : server.shard_hosts) absl::AsciiStrToLower(&host);
+    if (server.shard_hosts.size() > server.shard_count ||
+        !std::ranges::all_of(server.shard_hosts, IsReachableHost)) {
+      table.Reject(
+          "shard_hosts",
+          fmt::format("expected at most {} host names or IP addresses that clients can reach, without ports",
+                      server.shard_count));
+    }
     if (server.port + server.shard_count > UINT16_MAX + 1) {
       table.Reject("port", fmt::format("the ports of {} shards would pass 65535", server.shard_count));
     }
     for (uint32_t shard = 0; shard < server.shard_count; ++shard) {
+      host_ = GetShardHost(server, shard);
       ClaimResource(table, "port", fmt::format("port {}", server.port + shard));
     }
     return server;
@@ -111,6 +126,9 @@ class ConfigReader {
 
  private:
   static bool IsWildcard(std::string_view host) { return host == "0.0.0.0" || host == "::"; }
+  static bool IsReachableHost(const std::string& host) {
+    return ParseAddress(FormatAddress(host, 1)) && !IsWildcard(host);
+  }
 
   DiskConfig ReadDisk(const TomlTable& table) {
     table.Require({"path"});
@@ -220,6 +238,11 @@ std::string FormatStorageServer(const StorageServerConfig& server, const std::st
   std::string text = fmt::format("\n[[storage]]\nhost = {}\nport = {}\nshard_count = {}\n",
                                  QuoteTomlString(server.host), server.port, server.shard_count);
   if (!server.rack.empty()) text += fmt::format("rack = {}\n", QuoteTomlString(server.rack));
+  if (!server.shard_hosts.empty()) {
+    text += "shard_hosts = [";
+    for (const std::string& host : server.shard_hosts) text += QuoteTomlString(host) + ", ";
+    text += "]\n";
+  }
   text += "disks = [\n";
   for (const DiskConfig& disk : server.disks) {
     text += "  { path = " + FormatPath(disk.path, directory);
@@ -242,7 +265,7 @@ std::string FormatStorageServer(const StorageServerConfig& server, const std::st
 }  // namespace
 
 std::string StorageServerConfig::GetShardAddress(uint32_t shard_index) const {
-  return FormatAddress(host, port + shard_index);
+  return FormatAddress(GetShardHost(*this, shard_index), port + shard_index);
 }
 
 std::vector<std::string> ClusterConfig::ListEtcdAddresses() const {

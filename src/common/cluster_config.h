@@ -63,6 +63,8 @@ struct StorageServerConfig {
   std::string rack;
   uint32_t shard_count = 1;  // At most the number of disks.
   std::vector<DiskConfig> disks;
+  std::vector<std::string>
+      shard_hosts;  // Unless it is empty, the shards take these in turn in place of `host`.
 
   std::string GetShardAddress(uint32_t shard_index) const;
   const std::string& GetFailureDomain() const { return rack.empty() ? host : rack; }

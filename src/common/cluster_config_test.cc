@@ -47,6 +47,20 @@ TEST(ClusterConfigTest, ReadsHandWrittenFile) {
   EXPECT_EQ(config->storage_servers[1].GetFailureDomain(), "r1");
 }
 
+TEST(ClusterConfigTest, ShardsTakeTheirHostsInTurn) {
+  const Result<ClusterConfig> original = ParseClusterConfig(
+      absl::StrReplaceAll(kText,
+                          {{"shard_count = 2", "shard_count = 2\nshard_hosts = [\"OSS0-a\", \"fd00::2\"]"}}),
+      kPath);
+  ASSERT_OK(original);
+  const Result<ClusterConfig> config = ParseClusterConfig(FormatClusterConfig(*original, "/"), kPath);
+  ASSERT_OK(config);
+  const StorageServerConfig& server = config->storage_servers[0];
+  EXPECT_EQ(server.GetShardAddress(0), "oss0-a:7100");
+  EXPECT_EQ(server.GetShardAddress(1), "[fd00::2]:7101");
+  EXPECT_EQ(server.GetFailureDomain(), "oss0");
+}
+
 TEST(ClusterConfigTest, WritesBaselinesOutsideTheSchedulerTable) {
   Result<ClusterConfig> config = ParseClusterConfig(kText, kPath);
   ASSERT_OK(config);
@@ -86,6 +100,10 @@ TEST(ClusterConfigTest, ErrorsNameFieldAndValue) {
       {"inf", "nan", "scheduler.seek_discount = nan"},
       {"Per_Server", "fifo", "expected one of fair, per_server"},
       {"shard_count = 2", "shard_count = 3", "shard_count = 3"},
+      {"shard_count = 2", "shard_hosts = \"a\"", "expected a list of quoted strings"},
+      {"shard_count = 2", "shard_hosts = [\"0.0.0.0\"]", "that clients can reach"},
+      {"shard_count = 2", "shard_hosts = [\"a\", \"b\"]", "expected at most 1 host names"},
+      {"shard_count = 2", "shard_count = 2\nshard_hosts = [\"oss1\"]", "port 7101 on oss1 is already used"},
       {"\"lab\"", "\"a/b\"", "name = \"a/b\""},
       {"[scheduler]", "[" + absl::StrReplaceAll(std::string(100'000, 'a'), {{"a", "a."}}) + "a]", "dots"}};
   for (const auto& [original, replacement, expected] : cases) {

@@ -189,6 +189,16 @@ void TomlTable::ReadSize(std::string_view key, uint64_t& value, uint64_t minimum
   value = *size;
 }
 
+void TomlTable::ReadStringList(std::string_view key, std::vector<std::string>& values) const {
+  const toml::node* node = document_->FindNode(index_, key);
+  if (node == nullptr) return;
+  const toml::array* array = node->as_array();
+  if (array == nullptr || !(array->empty() || array->is_homogeneous(toml::node_type::string)))
+    return Reject(key, "expected a list of quoted strings");
+  values.clear();
+  for (const toml::node& element : *array) values.push_back(element.as_string()->get());
+}
+
 void TomlTable::ReadIntegerList(std::string_view key, std::vector<uint32_t>& values, uint32_t maximum) const {
   const toml::node* node = document_->FindNode(index_, key);
   if (node == nullptr) return;

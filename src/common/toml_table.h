@@ -34,6 +34,7 @@ class TomlTable {
   void ReadNumber(std::string_view key, double& value, double minimum, double maximum) const;
   // Accepts an integer or a string for ParseSize.
   void ReadSize(std::string_view key, uint64_t& value, uint64_t minimum, uint64_t maximum) const;
+  void ReadStringList(std::string_view key, std::vector<std::string>& values) const;
   void ReadIntegerList(std::string_view key, std::vector<uint32_t>& values, uint32_t maximum) const;
 
   template <typename Integer>
