@@ -37,7 +37,7 @@ little, because a disk that returns takes its members back and fetches only what
 write 14 TB. The members go to the disks with the fewest repairs, and the rebalancer fills the new disk afterwards, with two moves at a time for each disk.
 
 **Priority.** A disk rebuilds the sets that lack the most members first. That does not order two disks that share a source, and the sources serve reads by address, so an older
-ordering key would not either. A repair therefore works only a tenth of the time while one of its disks serves a set that lacks more. A full stop would let one stuck repair block the others.
+ordering key would not either. A repair therefore works only a tenth of the time while one of its disks serves a set that lacks more. That pause ends with its cause, since one timeout would otherwise stop a repair for six minutes. A full stop would let one stuck repair block the others.
 
 ## Tables
 
@@ -56,3 +56,19 @@ where the wall clock says it should be, so restarts leave no chunk out. A rebuil
 
 g++ 12.2 at `-O2` miscompiled `ChunkPeers::GetLiveness`, a coroutine that fills a vector in a loop and then moves it. The first two pointers of the vector came from a vector register that
 nothing loaded after a resumption. `-fno-tree-slp-vectorize` removes the fault.
+
+## Measurements
+
+`chunk_repair_model` runs the production servers and leader on 64 x 24 modelled disks (210 MiB/s, 12.2 ms for a seek) in virtual time. One disk fails, and the time until its last member is
+complete is scaled to 14 TB. The network has no limit. Another job streams from each of the 255 disks involved; 9 MiB/s is a disk's part of migrating 40 TB an hour. Single runs:
+
+| Chunks of 64 MiB in each member | Other job, MiB/s: asked, got | Rebuilt in | 14 TB | Small reads, p99: before, during |
+| --- | --- | --- | --- | --- |
+| 1 | 9, 8.7 | 1.74 s | 3.2 h | 15 ms, 25 ms |
+| 2 | 9, 8.8 | 4.71 s | 4.3 h | 15 ms, 24 ms |
+| 3 | 9, 9.0 | 7.13 s | 4.3 h | 15 ms, 25 ms |
+| 2 | 60, 59.9 | 6.51 s | 5.9 h | 24 ms, 25 ms |
+
+**That misses the target of two hours.** The slowest member gets 27 MiB/s and needs 58. Two chunks in flight are slower than one, which suggests that their pieces of 1 MiB alternate at the sources, with a seek for each.
+
+`df` on eleven empty disks of 4 TB shows 75.4% of their raw size with 8+2.

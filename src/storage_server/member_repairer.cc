@@ -133,7 +133,7 @@ void MemberRepairer::StartSteps() {
       const bool is_ready = pass == nullptr
                                 ? now >= member.audit_time && audit_pause_.expired()
                                 : pass->audit && pass->next_index < pass->audit->missing_chunks.size() &&
-                                      now >= member.resume_time;
+                                      (now >= member.resume_time || !ShouldYield(pass->set));
       // Among equals an audit goes first, because it is short and may complete its member.
       const auto get_priority = [&](const auto& other) {
         return std::pair(GetUrgency(other.first, other.second), other.second.pass == nullptr);
