@@ -100,6 +100,24 @@ A job that keeps one request in flight between its bursts probably still passes,
 **The stream's slowest request of 2.7 s on nearline disks** no longer occurred after [the change to gathered requests](gathered-requests.md), and with no change here: 1.2 to 1.3 s in `workload_model` with four seeds,
 8 to 128 ranks, and the collective. Which part of that change removed it was not traced. A test now covers the case.
 
+## The cost on flash
+
+On flash, suspensions cost about 65% of the total. Their cause is that a stream more than doubles the ranks' latency: a record waits behind the device's queue, behind a whole record of 1 MiB, and for the commit to fill.
+If the ranks kept 80% of their rate alone, their trial would fail and nothing would be suspended. Single runs of `workload_model`, with the jobs of `blocking-writers.toml` on 8 flash drives. The ranks alone get 2,139.
+
+| Option, without suspensions unless stated | Ranks | Stream |
+| --- | --- | --- |
+| Suspensions (today) | 1,946 | 2,114 |
+| None | 950 | 10,569 |
+| Commit as soon as a job's queue is empty, at most once in 4 flush times | 1,203 | 9,943 |
+| Also slices of 256 KiB, and a lead time of 40 us | 1,248 | 9,860 |
+| Also stripe units of 256 KiB for the stream | 1,722 | 8,560 |
+| The same with the usual lead time of 150 us | 1,525 | 8,793 |
+
+So all four changes are needed. `experiments/flash-latency-mode.patch` makes the first three for 10 s after a suspension. On 4 drives, with suspensions, it raised a stream with units of 256 KiB from 1,118 to 1,674, beside ranks at 970, and
+did nothing for one with units of 1 MiB. It was not kept: large writers get 1 MiB units, smaller units would cost every client four times the requests, and a real drive may need the longer lead. A large record that could be
+logged in several frames would remove that obstacle. `RequestPacer` acts only after a request has taken 850 ms, and none of these took over 370.
+
 ## Wrong guesses
 
 - The flows' decaying sums of the counters outlive an idle period. A reader that had written its input looked far ahead, was suspended, and its p99 rose to 400 ms. The plan now has its own averages.
