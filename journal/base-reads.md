@@ -40,6 +40,20 @@ Each row adds to those above it. The figures are MiB/s on 12 nearline disks in v
 a positive feedback: a disk with more waiting ranks seeks more, and so gathers more ranks. Admission was the least obvious one. It deferred the next read
 of the very rank whose run was in progress.
 
+## At 1.3 ranks to a disk
+
+62 ranks on 48 nearline disks, in virtual time, without limits of the network. 40 TB in 5 minutes on 1,536 such disks need 39% of their rate.
+Segmented ranks get 71%. Interleaved ranks get 38.5% over 8 s, and 43% after the first second, so they have no margin. Their disks are idle for half of the time.
+
+| Lead time, s | Rate averaged over, s | Interleaved, percent |
+| --- | --- | --- |
+| **0.6** | **0.3** | 38.5 |
+| 1.2 | 1.0 | 40.2 |
+| 1.8 (5 s, in which the first row gets 35.5) | 0.3 | 21.0 |
+
+Announcing further ahead was expected to help. The likely reason that it does not is that the ranks' estimates differ, so late cells take the memory before early ones.
+Ordering the hints of interleaved ranks by file offset is the next thing to try, and then chunks of 32 MiB.
+
 ## Uploads
 
 A job's seals and reads used to wait behind all its uploads. They now alternate with them, and a short read goes first. The description is written with the last piece,
@@ -47,6 +61,7 @@ and seals share a flush. These gains were not measured apart.
 
 ## Not done
 
+- The 48 disks above stand for 1,536, whose bytes the model cannot move.
 - A degraded stream reads the sibling cells again for decoding, although it has just read them or is about to. Keeping them in the client would halve the load.
 - Cells that were announced before a disk failed are decoded without hints. With two servers lost, the rate is about 280 MiB/s for 4 s, and then about 800.
 - A segment of 256 MiB gives chunks of 32 MiB, so each seal and index page serves half the data that the formats assumed.

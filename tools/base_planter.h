@@ -115,6 +115,7 @@ class BasePlanter {
 
     const std::vector<ChunkSize> chunks = BaseMap(attempt.base).ListChunks();
     std::vector<UploadTarget> targets;
+    targets.reserve(chunks.size());
     for (const ChunkSize& chunk : chunks)
       targets.push_back({FindChunkMember(table, chunk.id)->disk, executor_.GenerateRandom()});
     RunSteps(chunks.size(), [&](size_t index, Callback<void> done) {

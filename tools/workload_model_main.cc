@@ -207,9 +207,8 @@ class ModelJob {
 };
 
 std::vector<std::string> ListInputPaths(const JobSpec& spec, uint16_t job_index) {
-  std::vector<std::string> paths;
-  for (uint32_t rank = 0; rank < (spec.has_file_per_process ? spec.process_count : 1); ++rank)
-    paths.push_back(fmt::format("{}.{}.0", job_index, rank));
+  std::vector<std::string> paths(spec.has_file_per_process ? spec.process_count : 1);
+  for (size_t rank = 0; rank < paths.size(); ++rank) paths[rank] = fmt::format("{}.{}.0", job_index, rank);
   return paths;
 }
 

@@ -185,7 +185,7 @@ void ChunkReader::AdvanceRead(PendingRead& read) {
   if (target.IsExpected() && read.others.empty()) return;
 
   if (read.others.empty()) {
-    for (uint8_t index = 0; index < read.code().GetWidth(); ++index) {
+    for (uint32_t index = 0; index < read.code().GetWidth(); ++index) {
       if (index != target.chunk.member_index) read.others.push_back(DescribeSource(read, index));
     }
   }
