@@ -41,3 +41,27 @@ so that 2,000 open segments cause no snapshots while they fill.
 
 A job near its share of a drive gets its *replies* late. Holding the requests would have aged them past their checks, and a deferral makes clients send the payload again.
 
+Interleaved ranks drift apart by several segments, and a segment is complete only when the last has passed it. So writers that are two segments ahead wait first.
+
+| `lab-sustained`, 10 to 15 s on a shared machine with a load of 40 to 250 | MiB/s |
+| --- | --- |
+| Automatic migration never starts, and the job spills | 639, 710 |
+| With migration and pacing; nothing spills | 854 |
+| The same, with seals that share a flush | 740 |
+
+The target is 1,500. In the last run the hard disks were 75% busy, and made a seek for about every 1.4 MiB. The small writer had a p99 of 149 ms (target 3), of which the disks
+explain 2, and the storage servers used 8 CPU seconds for each GiB.
+
+**Wrong guess: that the simulator covers the scan.** It compared two readings of the clock, which are equal only in virtual time, so real servers forgot every candidate.
+
+## The random runs
+
+`fairfs_simulate --migration` adds a code, workers, constant commands and two appenders to the usual clients and faults. At the end every file must migrate, the disks must hold exactly
+the chunks of disjoint bases, and deleting the files must leave none. Its first 1,150 seeds had six failures, all in the limits of its faults:
+
+- Four destroyed a disk while another member had once lost records. The repair then waits for `accept-loss`, which the simulated administrator now runs.
+- One drained a second disk before the chunks had left the first.
+- One lost data with 2+1: a disk returned with an old image while the leader restarted, and a second disk lost data 4 s later. The first had not yet audited its members, which takes
+  about 21 s, and `status` does not show that. The runs now wait for it.
+
+After an accepted loss of a group, the runs tolerate `EIO` for its reopened bases, and nothing else.

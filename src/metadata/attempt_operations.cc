@@ -97,15 +97,15 @@ void AddMissingObjects(AttemptRecord& attempt, const SegmentLayout& layout) {
 Result<CodeTableId> ChooseCodeTable(const ClusterMap& map, const Inode& inode) {
   if (inode.attributes.type != FileType::kRegular)
     return MakeError(ErrorCode::kInvalidArgument, "inode {} is not a regular file", inode.GetId());
+  if (!inode.policy.servers.empty())
+    return MakeError(ErrorCode::kUnsupported, "the layout policy of file {} names its servers",
+                     inode.GetId());
   const PoolId pool = GetCapacityPool(map, inode.pools);
   const PoolInfo* info = map.FindPool(pool);
   if (info == nullptr || !info->code_table) {
     return MakeError(ErrorCode::kUnsupported, "pool '{}' has no erasure code; set one with `fairfs pool set`",
                      GetPoolName(map, pool));
   }
-  if (!inode.policy.servers.empty())
-    return MakeError(ErrorCode::kUnsupported, "the layout policy of file {} names its servers",
-                     inode.GetId());
   return *info->code_table;
 }
 

@@ -61,6 +61,11 @@ std::vector<MemoryImage> MakeBlankImages(StorageHost& host) {
   return {host.disks().size(), MemoryImage(host.disks().front().image().GetSize())};
 }
 
+// A disk with 48 members has audited them all within this time of its start.
+constexpr Duration kChunkAuditTime = 32s;
+
+bool HasChunks(const ClusterMap& map) { return std::ranges::any_of(map.code_tables, &CodeSetTable::is_used); }
+
 }  // namespace
 
 FaultSchedule::FaultSchedule(SimulatedCluster& cluster) : cluster_(cluster), random_(cluster.random()) {
@@ -254,8 +259,16 @@ void FaultSchedule::BeginStaggeredRestart(StorageHost& host) {
 }
 
 Result<void> FaultSchedule::DestroyCopy(FaultKind kind) {
-  const Result<ClusterStatus> status = cluster_.WaitUntilSettled();
+  Result<ClusterStatus> status = cluster_.WaitUntilSettled();
   FAIRFS_RETURN_IF_ERROR(status);
+  // An old image that the leader has not recognized lacks chunks until the disk has audited its members.
+  const bool may_have_old_image = std::ranges::any_of(std::array{kOldDisk, kForkedDisk, kDamagedTail, kLossDuringRepair, kCorruption},
+      [&](FaultKind earlier) { return counts_[static_cast<size_t>(earlier)] != 0; });
+  if (may_have_old_image && HasChunks(status->map)) {
+    RunUntil([] { return false; }, kChunkAuditTime);
+    status = cluster_.WaitUntilSettled();
+    FAIRFS_RETURN_IF_ERROR(status);
+  }
   ++counts_[static_cast<size_t>(kind)];
   spdlog::info("fault {}", kFaultNames[static_cast<size_t>(kind)]);
   if (kind == kCorruption) return CorruptDisk();
@@ -429,7 +442,14 @@ Result<void> FaultSchedule::DrainDisk(const ClusterMap& map) {
   const DiskInfo& disk = *std::ranges::find(map.disks, report->uuid, &DiskInfo::uuid);
   FAIRFS_RETURN_IF_ERROR(cluster_.SetDiskMode(disk.id, DiskMode::kDraining));
   if (random_.DrawChance(0.7)) RunOverlappingFaults();
-  FAIRFS_RETURN_IF_ERROR(cluster_.WaitUntilSettled());
+  // Chunks leave the disk later than groups do.
+  for (const TimePoint deadline = cluster_.scheduler().GetTime() + 60s;;) {
+    const Result<ClusterStatus> status = cluster_.WaitUntilSettled();
+    FAIRFS_RETURN_IF_ERROR(status);
+    if (!HasChunks(status->map) || status->map.FindDisk(disk.id)->mode == DiskMode::kRemoved) break;
+    if (cluster_.scheduler().GetTime() > deadline)
+      return MakeError(ErrorCode::kDeadlineExceeded, "disk {} has not been drained", disk.id);
+  }
   return FormatRemovedDisks(host);
 }
 

@@ -194,6 +194,13 @@ void SimulatedCluster::AcceptLossOfDestroyedDisks(const ClusterStatus& status) {
     if (IsWaiting(map.disks, group) && std::ranges::any_of(ListHolders(group), is_destroyed))
       std::ignore = AcceptLoss(map, group.id);
   }
+  // A member that has ever lost records is no proof that a set is complete, so its repair waits too.
+  if (!context_.migration || status.stripes.incomplete_member_count == 0) return;
+  std::vector<DiskId> destroyed_disks;
+  for (const DiskInfo& disk : map.disks) {
+    if (!existing_disks.contains(disk.id) && !disk.is_up) destroyed_disks.push_back(disk.id);
+  }
+  if (!destroyed_disks.empty() && std::ranges::any_of(map.disks, &DiskInfo::has_lost_records)) std::ignore = AcceptChunkLoss(destroyed_disks);
 }
 
 Result<void> SimulatedCluster::CreateFile(uint32_t file, const std::optional<LayoutPolicy>& policy) {
