@@ -68,6 +68,7 @@ void Backlog::RunStep() {
 void Backlog::PollDisk(const DiskInfo& info, Disk& disk) {
   const TimePoint now = executor_.GetTime();
   std::vector<std::pair<TimePoint, ObjectId>> watched;
+  watched.reserve(disk.candidates.size());
   for (const auto& [object, candidate] : disk.candidates)
     watched.emplace_back(candidate.inspection_time, object);
   const auto last = watched.begin() + std::min(std::ssize(watched), ptrdiff_t{kMaxInspectedObjectCount});

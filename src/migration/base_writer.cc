@@ -45,6 +45,7 @@ Coroutine BaseWriter::WriteChunks(Callback<std::vector<uint64_t>> done) {
   const Result<void> result = co_await AwaitLoop(sets.size(), kConcurrency, write_set);
   if (!result) co_return done(ForwardError(result));
   std::vector<uint64_t> incarnations;
+  incarnations.reserve(chunks_.size());
   for (const Chunk& chunk : chunks_) incarnations.push_back(chunk.upload->incarnation());
   done(std::move(incarnations));
 }
