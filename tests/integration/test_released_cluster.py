@@ -66,3 +66,15 @@ def test_backup_of_a_released_cluster_is_restored(released_cluster, tmp_path):
     restore_backup(released_cluster, released_cluster.directory / "backup")
     with mount_cluster(released_cluster, tmp_path / "mount") as root:
         check_contents(released_cluster, root)
+
+
+def test_released_cluster_migrates_whole_once_it_has_a_code(released_cluster, tmp_path):
+    cluster = released_cluster
+    cluster.run("status", "--wait", 60)
+    assert "no erasure code" in cluster.run("migrate", "/tree", check=False).stderr
+    cluster.run("pool", "set", "capacity", "--code", "2+1")
+    cluster.run("migrate", "/")
+    wait_until(lambda: cluster.get_status()["migration"]["unencoded_bytes"] == 0)
+    with mount_cluster(cluster, tmp_path / "mount") as root:
+        check_contents(cluster, root)
+    cluster.run("fsck")

@@ -262,8 +262,9 @@ Result<void> FaultSchedule::DestroyCopy(FaultKind kind) {
   Result<ClusterStatus> status = cluster_.WaitUntilSettled();
   FAIRFS_RETURN_IF_ERROR(status);
   // An old image that the leader has not recognized lacks chunks until the disk has audited its members.
-  const bool may_have_old_image = std::ranges::any_of(std::array{kOldDisk, kForkedDisk, kDamagedTail, kLossDuringRepair, kCorruption},
-      [&](FaultKind earlier) { return counts_[static_cast<size_t>(earlier)] != 0; });
+  const bool may_have_old_image =
+      std::ranges::any_of(std::array{kOldDisk, kForkedDisk, kDamagedTail, kLossDuringRepair, kCorruption},
+                          [&](FaultKind earlier) { return counts_[static_cast<size_t>(earlier)] != 0; });
   if (may_have_old_image && HasChunks(status->map)) {
     RunUntil([] { return false; }, kChunkAuditTime);
     status = cluster_.WaitUntilSettled();

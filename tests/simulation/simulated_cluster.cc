@@ -200,7 +200,8 @@ void SimulatedCluster::AcceptLossOfDestroyedDisks(const ClusterStatus& status) {
   for (const DiskInfo& disk : map.disks) {
     if (!existing_disks.contains(disk.id) && !disk.is_up) destroyed_disks.push_back(disk.id);
   }
-  if (!destroyed_disks.empty() && std::ranges::any_of(map.disks, &DiskInfo::has_lost_records)) std::ignore = AcceptChunkLoss(destroyed_disks);
+  if (!destroyed_disks.empty() && std::ranges::any_of(map.disks, &DiskInfo::has_lost_records))
+    std::ignore = AcceptChunkLoss(destroyed_disks);
 }
 
 Result<void> SimulatedCluster::CreateFile(uint32_t file, const std::optional<LayoutPolicy>& policy) {
