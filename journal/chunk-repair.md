@@ -69,6 +69,14 @@ complete is scaled to 14 TB. The network has no limit. Another job streams from 
 | 3 | 9, 9.0 | 7.13 s | 4.3 h | 15 ms, 25 ms |
 | 2 | 60, 59.9 | 6.51 s | 5.9 h | 24 ms, 25 ms |
 
-**That misses the target of two hours.** The slowest member gets 27 MiB/s and needs 58. Two chunks in flight are slower than one, which suggests that their pieces of 1 MiB alternate at the sources, with a seek for each.
+That was with two chunks in flight and no hints. Two were slower than one, which suggests that their pieces of 1 MiB alternate at the sources, with a seek for each. With 2 chunks and 9 MiB/s:
+
+| Change, each on top of the previous | Rebuilt in | 14 TB |
+| --- | --- | --- |
+| Each run of 16 MiB is announced to its sources, one run ahead | 3.91 s | 3.5 h |
+| One chunk at a time (chosen) | 3.31 s | 3.0 h |
+
+**That still misses the target of two hours.** The slowest of the 32 members gets 39 MiB/s and needs 58. The time includes about 0.3 s for the report of completion, which a full disk pays only once.
+Not tried: choosing targets that are not sources, choosing the sources that are in the fewest of the lost disk's sets, and more sets for each disk.
 
 `df` on eleven empty disks of 4 TB shows 75.4% of their raw size with 8+2.

@@ -78,6 +78,13 @@ Coroutine ChunkPeers::ReadPiece(DiskId holder, ChunkId chunk, FileId file, ByteR
   }
 }
 
+void ChunkPeers::AnnounceRead(DiskId holder, const ChunkId& chunk, FileId file, ByteRange range) {
+  PrefetchChunkRequest request{.disk = holder, .chunk = chunk, .range = range};
+  request.capability.file = file;
+  request.capability.job = kRepairJob;
+  Send(request, [](const Result<WithPayload<EmptyReply>>&) {});
+}
+
 Coroutine ChunkPeers::GetLiveness(std::vector<BaseId> bases, Callback<std::vector<BaseLiveness>> done) {
   std::vector<BaseLiveness> states;
   GetBaseLivenessRequest request{disk_.map.GetIdentity()};

@@ -31,6 +31,8 @@ class ChunkPeers {
                             Callback<ChunkDescription> done);
   // Reads as kRepairJob, and waits for its admission.
   Coroutine ReadPiece(DiskId holder, ChunkId chunk, FileId file, ByteRange range, Callback<CodedPiece> done);
+  // Lets `holder` read `range` in one run, however the requests for its pieces interleave with others.
+  void AnnounceRead(DiskId holder, const ChunkId& chunk, FileId file, ByteRange range);
   // Returns a state for each of `bases`, of which there may be any number.
   Coroutine GetLiveness(std::vector<BaseId> bases, Callback<std::vector<BaseLiveness>> done);
 

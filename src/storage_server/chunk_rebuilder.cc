@@ -32,6 +32,19 @@ class ChunkRebuilder {
 
   uint64_t GetLength(uint8_t index) const { return base_.GetChunkLength({id_.set, id_.base, index}); }
 
+  // Announces the reads that FetchPiece will try first for the run at `offset`.
+  void AnnounceRun(uint64_t offset, bool is_move) {
+    const auto announce = [&](uint8_t index) {
+      const ByteRange range{offset, std::min(offset + kRunPieceCount * kMaxPieceLength, GetLength(index))};
+      if (range.end > range.begin + kMaxPieceLength)
+        peers_.AnnounceRead(set_.members[index].ListHolders().front(), {id_.set, id_.base, index}, file_,
+                            range);
+    };
+    if (offset >= GetLength(id_.member_index)) return;
+    if (is_move) return announce(id_.member_index);
+    std::ranges::for_each(std::span(source_indexes_).first(base_.base().code.data_count), announce);
+  }
+
   // The destination disk may itself be the source of the pieces that it can still read.
   Coroutine FetchPiece(uint64_t offset, Callback<CodedPiece> done) {
     Result<CodedPiece> copy = co_await AwaitCallback<CodedPiece>(
@@ -130,6 +143,7 @@ Coroutine RebuildChunk(ChunkPeers& peers, const BackgroundRunner& run_in_backgro
   const auto writer = peers.GetLocalChunks().CreateChunk(*description, kRepairJob, description->job.value);
   if (!writer) co_return done(ForwardError(writer));
 
+  rebuilder.AnnounceRun(0, is_move);
   for (uint64_t begin = 0; begin < length; begin += kRunPieceCount * kMaxPieceLength) {
     std::vector<CodedPiece> pieces(
         std::min(kRunPieceCount, DivideRoundingUp(length - begin, kMaxPieceLength)));
@@ -149,6 +163,8 @@ Coroutine RebuildChunk(ChunkPeers& peers, const BackgroundRunner& run_in_backgro
       RunConcurrentLoop(pieces.size(), pieces.size(), fetch_piece, std::move(resume));
     });
     if (!result) co_return done(ForwardError(result));
+    // The sources read the next run while this one is written.
+    rebuilder.AnnounceRun(begin + kRunPieceCount * kMaxPieceLength, is_move);
     result = co_await AwaitCallback<void>([&](auto resume) {
       RunConcurrentLoop(pieces.size(), pieces.size(), write_piece, std::move(resume));
     });

@@ -8,7 +8,8 @@
 namespace fairfs {
 namespace {
 
-constexpr uint32_t kMaxStepCount = 2;
+// Two chunks at once were slower, because they share their source disks (journal/chunk-repair.md).
+constexpr uint32_t kMaxStepCount = 1;
 // An old image that the leader has not recognized lacks chunks too.
 constexpr Duration kFirstAuditDelay = 5s;
 constexpr Duration kFirstAuditSpacing = 500ms;
