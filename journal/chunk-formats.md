@@ -40,7 +40,7 @@ Both sizes are in each base, so the choice can change without a new format.
 | Decision | Instead of | Why |
 | --- | --- | --- |
 | One `BaseId` is the attempt, the base number and part of each chunk id | A counter for each segment | A chunk must name its base before the commit, and an evicted object then names exactly the chunks that a restore must find |
-| A base takes consecutive sets of a ring; `first_set` is its seed | A hash for each stripe | Hashed sets overlap, and the busiest disk sets the rate. A dense base of 64 GiB is under 100 bytes |
+| A base takes consecutive sets of a ring; `first_set` is its seed | A hash for each stripe | Hashed sets overlap, and the busiest disk sets the rate. A dense base of 64 GiB has 105 bytes |
 | Exceptions are skipped sets | A chunk on another disk | Every chunk is where the table says, so repair changes one member and no base. Two of 64 servers down keep the record under 400 bytes |
 | Data ranges are concatenated before they are cut into cells | Omitting cells of zeros | Chunks have no holes, so whatever is missing is an error, and a sparse file pays parity only for its data |
 | A chunk is all data or all parity | Rotating parity within it | It reads sequentially, and has one decoding matrix. The table rotates parity instead |

@@ -176,7 +176,7 @@ class Loader final : public LeaseCache {
         return LoadFile(index, done);
       }
       data_.Read(*file.value(), 0, kFileSize, nullptr, {},
-                 [file, check](Result<Buffer> data) { check(data.value()); });
+                 [file, check](Result<BufferList> data) { check(data.value().Concatenate()); });
     };
     names_.LookUp(
         {[] { return BuildContext("load"); }}, experiment_.directory, std::to_string(index),

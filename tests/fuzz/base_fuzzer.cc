@@ -47,7 +47,7 @@ std::vector<std::string> BuildValidRecords() {
       .sets = {.ring_size = 40, .first_set = 38, .set_count = 5, .skipped_distances = {1, 4}}};
   const AttemptRecord attempt{.segment = 1, .base = base, .objects = {{GroupId{1}, {}, 2 * kMiB}}};
   return {Encode(attempt), Encode(DescribeChunk(attempt, {{}, base.id, 3})), Encode(SegmentBases{{}, {base}}),
-          Encode(CodeSetTable{.sets = {{{{DiskId{1}}, {DiskId{2}, DiskId{3}}}}}}), "8+2"};
+          Encode(CodeSetTable{.sets = {{{{DiskId{1}}, {DiskId{2}, {DiskId{3}}, true}}}}}), "8+2"};
 }
 
 }  // namespace

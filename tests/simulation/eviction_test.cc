@@ -333,7 +333,9 @@ class EvictionRun {
                                                                 : bases_.at(base)[cell];
     EXPECT_GE(value, min_value) << "cell " << cell << " under base " << base.value;
     EXPECT_FALSE(refused_.contains({cell, value}));
-    if (min_value != 0) EXPECT_EQ(reply->body.valid_length, kCell);
+    if (min_value != 0) {
+      EXPECT_EQ(reply->body.valid_length, kCell);
+    }
     done(value);
   }
 
