@@ -69,6 +69,8 @@ One log was chosen from the Intel figures and from the model, in which several l
 that 15% of the machine's time is in the scheduler, and a shard's thread stays 80% busy with I/O threads. Two logs need a quarter less CPU time for each byte. They also need slots that are parts of a drive, in the
 configuration, status, repair and the disk model, and were not built. Even the first row takes 5.6 s of CPU time for each GiB, so 32 such cores end at 5,800 MiB/s.
 
+An idle write of 64 KiB on the Intel machine took 402 us before and 223 us after these changes and those of [the transport](io-threads.md), in one run each. A power loss of one of 4 flash servers at full load stalled writes for 0.9 s.
+
 ## Without io_uring
 
 The threads that block on the disk now also gather its writes. They start on demand, and their limit, which is the disk's queue depth, rose from 4 to 32. A flush still waits for a turn of the loop after its writes.

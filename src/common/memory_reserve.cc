@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <csignal>
 #include <cstring>
 #include <utility>
 
@@ -22,7 +23,13 @@ MemoryReserve::MemoryReserve(size_t initial_bytes, size_t max_bytes) : initial_b
   if (memory == MAP_FAILED) return;
   madvise(memory, size, MADV_HUGEPAGE);
   region_ = {static_cast<char*>(memory), size};
+  // The thread inherits this mask, so it never takes a signal that the process later blocks and reads itself.
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
   thread_ = std::jthread([this](const std::stop_token& stop_token) { PopulateRegion(stop_token); });
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
 }
 
 MemoryReserve::~MemoryReserve() {
