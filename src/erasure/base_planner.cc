@@ -42,7 +42,7 @@ CodeSetSelection SelectSets(const CodeSetTable& table, uint32_t first_set, uint6
 
 Result<BaseRecord> PlanBase(const CodeSetTable& table, BaseRequest request,
                             absl::FunctionRef<bool(DiskId)> is_disk_usable, const BaseGeometry& geometry) {
-  FAIRFS_CHECK(!table.sets.empty() && geometry.max_cell_size != 0);
+  FAIRFS_CHECK(geometry.max_cell_size != 0);
   const ByteRange range = request.range;
   FAIRFS_RETURN_IF_ERROR(ValidateBaseRange(request.id, range));
   if (table.sets.empty())

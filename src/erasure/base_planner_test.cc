@@ -44,6 +44,12 @@ TEST_F(BasePlannerTest, ParityOverheadIsNearlyThatOfTheCodeFromEightMebibytes) {
   }
 }
 
+TEST_F(BasePlannerTest, TableWithoutSetsIsUnavailable) {
+  CodeSetTable table = table_;
+  table.sets.clear();
+  EXPECT_ERROR(PlanBase(table, MakeDenseRequest(0, kMiB), AcceptDisk), ErrorCode::kUnavailable);
+}
+
 TEST_F(BasePlannerTest, SkipsSetsWithUnusableDisks) {
   const auto is_usable = [](DiskId disk) { return disk.value >= 48; };
   for (uint64_t index = 0; index < 100; ++index) {
