@@ -54,6 +54,11 @@ Segmented ranks get 71%. Interleaved ranks get 38.5% over 8 s, and 43% after the
 Announcing further ahead was expected to help. The likely reason that it does not is that the ranks' estimates differ, so late cells take the memory before early ones.
 Ordering the hints of interleaved ranks by file offset is the next thing to try, and then chunks of 32 MiB.
 
+## On real processes
+
+Single runs with smaller files, on a machine with a load of over 100 on 32 cores, so they are only indications. Segmented ranks got 1,766 MiB/s in one run.
+Another got 454 MiB/s, with waits of 9 s and idle disks; its cause is unknown. Interleaved ranks got 1,041 MiB/s. `get` and `cat` read 2 GiB in 1.7 to 1.9 s.
+
 ## Uploads
 
 A job's seals and reads used to wait behind all its uploads. They now alternate with them, and a short read goes first. The description is written with the last piece,
