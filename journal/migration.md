@@ -48,8 +48,10 @@ Interleaved ranks drift apart by several segments, and a segment is complete onl
 | Automatic migration never starts, and the job spills | 639, 710 |
 | With migration and pacing; nothing spills | 854 |
 | The same, with seals that share a flush | 740 |
+| The same, with the chunks of a batch sent 17 ms apart; not kept | 922 |
 
-The target is 1,500. In the last run the hard disks were 75% busy, and made a seek for about every 1.4 MiB. The small writer had a p99 of 149 ms (target 3), of which the disks
+The target is 1,500. The runs differ in load more than in code. In the third the hard disks were 75% busy, and made a seek for about every 1.4 MiB.
+The guess that pieces arrive too slowly for a run is unconfirmed: the fourth made as many seeks for each MiB. The small writer of the third had a p99 of 149 ms (target 3), of which the disks
 explain 2, and the storage servers used 8 CPU seconds for each GiB.
 
 **Wrong guess: that the simulator covers the scan.** It compared two readings of the clock, which are equal only in virtual time, so real servers forgot every candidate.
