@@ -271,8 +271,9 @@ void RestoreAuditor::RecordObject(const Inode& inode, const SegmentLayout& layou
   if (reply.has_evictions && reply.data_bytes == 0 && reply.data_end != 0 &&
       reply.data_end == backup.data_end && !is_lost)
     segment.digest_correction += backup.digest - reply.digest;
-  // A later truncation or mark creates objects too.
-  audit.has_object |= reply.data_end != 0 || (!reply.is_absent && !is_lost && !inode.has_restored_truncation);
+  // A later truncation or mark creates objects too. A truncation resets the data end of evicted data.
+  audit.has_object |= reply.data_end != 0 || reply.has_evictions ||
+                      (!reply.is_absent && !is_lost && !inode.has_restored_truncation);
   // The backup already reflects a deletion that an earlier restore has undone.
   audit.has_tombstone |=
       reply.undeletion_stamp > (restores.size() < 2 ? 0 : restores[restores.size() - 2].end);
