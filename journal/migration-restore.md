@@ -24,6 +24,10 @@ An eviction changes an object's digest, which would give every migrated file a n
 counts as unchanged if its bases have the backup's. A file that migrates during the backup, or that had a writer when it migrated, still gets a new time.
 
 An adopted base does not know a later truncation. The size therefore covers its data, and the truncated part gives `EIO` like any other. Otherwise an append would find data past the end for ever.
+A worker that replaces such a base lists the objects' holes and omits the data below them, or it would store zeros for that error. Lowering the base's end in the audit
+needs no listing, but loses data if a unit has moved since the backup, because its former group can have an older hole.
+
+A truncation also resets the data end of an evicted object. So an eviction record, like data, shows that the file was not deleted.
 
 **Wrong at first:** the worker described its chunks with its own copy of the attempt, which lacked the map version and the time that the leader adds. Every adopted base then counted as
 distrusted. The reply to `BeginAttemptRequest` is now the logged base.

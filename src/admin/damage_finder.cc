@@ -74,7 +74,9 @@ Result<bool> DamageFinder::IsDamaged(FileId file) {
     for (const SegmentLayout& layout : reply->layouts) {
       ByteRange range = GetSegmentRange(layout.index, reply->segment_size);
       range.end = std::min(range.end, reply->exact_size.value_or(kMaxFileSize));
-      const auto is_lost = [&](const BaseRecord& base) { return HasUndecodableStripe(base); };
+      const auto is_lost = [&](const BaseRecord& base) {
+        return HasDoubtfulUnit(map_, layout, base, base.data_ranges) || HasUndecodableStripe(base);
+      };
       if (UsesUnavailableGroup(layout, range) || std::ranges::any_of(layout.bases.bases, is_lost))
         return true;
     }

@@ -61,7 +61,8 @@ Result<std::vector<DiskId>> ListChunkDisks(const ClusterMap& map, const BaseReco
   return disks;
 }
 
-// A new base must not pass off old bytes for a lost write, or replace one that outlives a lost group.
+// A new base must not pass off old bytes for a lost write, or replace one that outlives a lost group. The
+// worker checks the losses of groups before its layout, and a group refuses its reads after a later one.
 Result<void> CheckGroups(const ClusterMap& map, const AttemptTarget& target, const BaseRecord& base) {
   const bool has_lost_range = std::ranges::any_of(
       target.inode.lost_ranges, [&](ByteRange range) { return AreOverlapping(range, base.range); });
@@ -69,7 +70,7 @@ Result<void> CheckGroups(const ClusterMap& map, const AttemptTarget& target, con
     const GroupInfo& group = map.groups[id.value];
     if (IsWaiting(map.disks, group) || group.lost_version >= base.map_version)
       return MakeError(ErrorCode::kWouldBlock, "group {} is unavailable or has just been lost", id);
-    const uint64_t lost_version = std::max(group.lost_version, has_lost_range ? kRestoreLossVersion : 0);
+    const uint64_t lost_version = has_lost_range ? kRestoreLossVersion : 0;
     for (const BaseRecord& old : target.layout.bases.bases) {
       if (AreOverlapping(old.range, base.range) &&
           MayHaveLostWrites(old, id, old.range.end - 1, lost_version)) {

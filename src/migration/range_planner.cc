@@ -13,16 +13,19 @@ constexpr uint64_t kMinRunLength = 128 * kMiB;
 // A log that is appended to for long would otherwise fill the layout with short bases.
 constexpr size_t kMaxBaseCount = 256;
 
-// The tight bounds leave later appends outside the base.
-ByteRange ComputeBounds(std::span<const ByteRange> ranges) {
-  return {AlignDown(ranges.front().begin, kMaxStripeUnit), AlignUp(ranges.back().end, kMaxStripeUnit)};
+// The bounds leave later appends outside the base. They include the holes of a file without writers, because
+// a hole outside all bases is readable only while its group is available.
+ByteRange ComputeBounds(const RangeProblem& problem, ByteRange gap, std::span<const ByteRange> ranges) {
+  const uint64_t end = AlignUp(std::max(ranges.back().end, problem.exact_size.value_or(0)), kMaxStripeUnit);
+  return {problem.exact_size ? gap.begin : AlignDown(ranges.front().begin, kMaxStripeUnit),
+          std::min(end, gap.end)};
 }
 
 void AddGapRanges(const RangeProblem& problem, ByteRange gap, std::vector<ByteRange>& chosen) {
   const std::vector<ByteRange> stored = ClipRanges(problem.stored_ranges, gap);
   if (stored.empty()) return;
   if (problem.thoroughness >= Thoroughness::kNewData || stored.front() == gap)
-    return chosen.push_back(ComputeBounds(stored));
+    return chosen.push_back(ComputeBounds(problem, gap, stored));
   if (problem.thoroughness < Thoroughness::kDenseRuns) return;
   for (const ByteRange& run : stored) {
     const ByteRange inner{AlignUp(run.begin, kMaxStripeUnit), AlignDown(run.end, kMaxStripeUnit)};
@@ -64,6 +67,18 @@ std::vector<ByteRange> ClipRanges(std::span<const ByteRange> ranges, ByteRange b
   for (auto range = std::ranges::upper_bound(ranges, bounds.begin, {}, &ByteRange::end);
        range != ranges.end() && range->begin < bounds.end && bounds.begin < bounds.end; ++range) {
     parts.push_back({std::max(range->begin, bounds.begin), std::min(range->end, bounds.end)});
+  }
+  return parts;
+}
+
+std::vector<ByteRange> SubtractRanges(std::span<const ByteRange> ranges, std::span<const ByteRange> removed) {
+  std::vector<ByteRange> parts;
+  for (ByteRange range : ranges) {
+    for (const ByteRange& gap : ClipRanges(removed, range)) {
+      if (range.begin < gap.begin) parts.push_back({range.begin, gap.begin});
+      range.begin = gap.end;
+    }
+    if (range.begin < range.end) parts.push_back(range);
   }
   return parts;
 }

@@ -1,6 +1,7 @@
 // Chooses the ranges of a segment that become bases. Pure functions.
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "protocol/layout.h"
@@ -22,6 +23,7 @@ struct RangeProblem {
   std::span<const ByteRange> stored_ranges;  // That the groups have. Sorted and not adjacent.
   CodeTableId code_table;                    // For new bases.
   Thoroughness thoroughness = Thoroughness::kAllBases;
+  std::optional<uint64_t> exact_size;  // Absent if the file may have a writer.
 };
 
 // Returns sorted, disjoint ranges that are aligned as a base's, and that cover no base in part.
@@ -29,6 +31,8 @@ std::vector<ByteRange> ChooseBaseRanges(const RangeProblem& problem);
 
 // Returns the parts of the sorted, disjoint `ranges` that lie inside `bounds`.
 std::vector<ByteRange> ClipRanges(std::span<const ByteRange> ranges, ByteRange bounds);
+// Returns the parts of `ranges` outside `removed`. Both are sorted and disjoint.
+std::vector<ByteRange> SubtractRanges(std::span<const ByteRange> ranges, std::span<const ByteRange> removed);
 uint64_t CountBytes(std::span<const ByteRange> ranges);
 
 }  // namespace fairfs

@@ -37,6 +37,13 @@ TEST(RangePlannerTest, PartlyWrittenSegmentNeedsMoreThoroughness) {
   EXPECT_THAT(Choose({}, stored, kNewData), ElementsAre(MakeRange(0, 301)));
 }
 
+TEST(RangePlannerTest, BaseOfAFileWithoutWritersCoversItsHoles) {
+  const SegmentBases bases{.bases = {MakeBase(1, MakeRange(4, 5))}};
+  const std::vector stored{MakeRange(1, 2), MakeRange(7, 8)};
+  EXPECT_THAT(ChooseBaseRanges({kSegment, bases, stored, {}, kNewData, MakeRange(0, 9).end + 1}),
+              ElementsAre(MakeRange(0, 4), MakeRange(5, 10)));
+}
+
 TEST(RangePlannerTest, BaseIsReplacedOnceAQuarterIsOverwritten) {
   const SegmentBases bases{.bases = {MakeBase(1, MakeRange(0, 100))}};
   EXPECT_THAT(Choose(bases, {MakeRange(0, 24)}, kNewData), IsEmpty());

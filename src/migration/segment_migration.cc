@@ -2,6 +2,7 @@
 
 #include "common/backoff.h"
 #include "migration/base_writer.h"
+#include "protocol/retirement.h"
 
 namespace fairfs {
 namespace {
@@ -59,8 +60,9 @@ Coroutine SegmentMigration::MigrateRanges(Callback<void> done) {
   Result<RangeSnapshot> snapshot = co_await AwaitCallback<RangeSnapshot>(
       [&](auto resume) { reader_->TakeSnapshot(range, std::move(resume)); });
   if (!snapshot) co_return done(ForwardError(snapshot));
-  const std::vector<ByteRange> chosen_ranges = ChooseBaseRanges(
-      {segment, segment_.layout.bases, snapshot->stored_ranges, segment_.code_table, thoroughness_});
+  const std::vector<ByteRange> chosen_ranges =
+      ChooseBaseRanges({segment, segment_.layout.bases, snapshot->stored_ranges, segment_.code_table,
+                        thoroughness_, segment_.exact_size});
   for (const ByteRange& chosen : chosen_ranges) {
     if (chosen != snapshot->range) {
       snapshot = co_await AwaitCallback<RangeSnapshot>(
@@ -76,11 +78,19 @@ Coroutine SegmentMigration::MigrateRanges(Callback<void> done) {
 
 Result<AttemptRecord> SegmentMigration::PlanAttempt(RangeSnapshot snapshot, const CodeSetTable& table) {
   // The leader issues the id.
-  BaseRequest request{BaseId{1}, claim_.segment.file, snapshot.range, std::move(snapshot.stored_ranges),
+  BaseRequest request{BaseId{1}, claim_.segment.file, snapshot.range, snapshot.stored_ranges,
                       snapshot.has_exact_holes};
   for (const BaseRecord& old : segment_.layout.bases.bases) {
     if (!AreOverlapping(old.range, snapshot.range)) continue;
-    std::ranges::copy(ClipRanges(old.data_ranges, {0, old.end}), std::back_inserter(request.data_ranges));
+    // A stored zero would replace the error that a hole in a lost range gives.
+    std::vector<ByteRange> inherited =
+        SubtractRanges(ClipRanges(old.data_ranges, {0, old.end}), snapshot.hidden_ranges);
+    if (snapshot.has_exact_holes) inherited = SubtractRanges(inherited, snapshot.stored_ranges);
+    if (HasDoubtfulUnit(context_.map(), segment_.layout, old, inherited)) {
+      return MakeError(ErrorCode::kUnsupported, "a group may have lost writes to file {} from offset {} on",
+                       claim_.segment.file, old.range.begin);
+    }
+    std::ranges::copy(inherited, std::back_inserter(request.data_ranges));
     request.has_exact_holes &= old.has_exact_holes;
   }
   Result<BaseRecord> base = PlanBase(

@@ -7,6 +7,7 @@
 #include "common/concurrent_loop.h"
 #include "migration/range_planner.h"
 #include "protocol/eviction_messages.h"
+#include "replication/peer_messages.h"
 
 namespace fairfs {
 namespace {
@@ -120,29 +121,62 @@ Coroutine SegmentReader::TakeSnapshot(ByteRange range, Callback<RangeSnapshot> d
   });
   if (!result) co_return done(ForwardError(result));
   std::ranges::sort(snapshot.objects, {}, &ObjectSnapshot::group);
-  snapshot.stored_ranges = MergeRanges(std::move(snapshot.stored_ranges), /*max_gap=*/0, SIZE_MAX);
+  for (std::vector<ByteRange>* ranges : {&snapshot.stored_ranges, &snapshot.hidden_ranges})
+    *ranges = MergeRanges(std::move(*ranges), /*max_gap=*/0, SIZE_MAX);
   done(std::move(snapshot));
 }
 
-Coroutine SegmentReader::SnapshotObject(GroupId group, RangeSnapshot& snapshot, Callback<void> done) {
-  SnapshotObjectRequest request{BuildTarget(group), snapshot.range};
-  Result<SnapshotObjectReply> reply;
+template <typename Request>
+Coroutine SegmentReader::CallPrimary(GroupId group, Request request, Callback<typename Request::Reply> done) {
+  using Reply = Request::Reply;
   for (uint32_t try_count = 1;; ++try_count) {
     const GroupInfo* info = context_.map().FindGroup(group);
-    reply = MakeError(ErrorCode::kUnavailable, "group {} is not in the cluster map", group);
+    Result<Reply> reply = MakeError(ErrorCode::kUnavailable, "group {} is not in the cluster map", group);
     if (info != nullptr) {
       request.target.disk = info->members.front().disk;
       request.target.epoch = info->epoch;
-      reply = co_await AwaitCallback<SnapshotObjectReply>([&](auto resume) {
+      reply = co_await AwaitCallback<Reply>([&](auto resume) {
         SendRequest(context_.client().transport, context_.map().FindDisk(request.target.disk)->address,
                     request, kSnapshotTimeout, std::move(resume));
       });
     }
-    if (reply) break;
-    if (!MayRetry(reply.error(), try_count)) co_return done(ForwardError(reply));
+    if (reply || !MayRetry(reply.error(), try_count)) co_return done(std::move(reply));
     context_.RefreshMap();
     co_await context_.Sleep(ComputeBackoff(context_.executor(), try_count, kFirstRetryDelay, kMaxRetryDelay));
   }
+}
+
+Coroutine SegmentReader::ListHiddenRanges(GroupId group, RangeSnapshot& snapshot, Callback<void> done) {
+  std::vector<ByteRange> base_ranges;
+  for (const BaseRecord& base : stripes_.layout().bases.bases) {
+    const ByteRange bounds{snapshot.range.begin, std::min(snapshot.range.end, base.end)};
+    std::ranges::copy(ClipRanges(base.data_ranges, bounds), std::back_inserter(base_ranges));
+  }
+  if (base_ranges.empty()) co_return done({});
+  ListExtentsRequest request{{.group = group}, BuildTarget(group).object, base_ranges.front().begin};
+  while (request.offset < base_ranges.back().end) {
+    const Result<ListExtentsReply> page = co_await AwaitCallback<ListExtentsReply>(
+        [&](auto resume) { CallPrimary(group, request, std::move(resume)); });
+    if (!page) co_return done(ForwardError(page));
+    for (const Extent& extent : page->extents) {
+      if (!extent.is_hole || IsLostPageVersion(extent.version)) continue;
+      for (const ByteRange& range : ClipRanges(base_ranges, {extent.offset, extent.end()})) {
+        // A hole also spans the units of other groups.
+        ForEachUnit(range, stripes_.layout().stripe_unit, [&](ByteRange part) {
+          if (stripes_.GetGroup(part.begin) == group) snapshot.hidden_ranges.push_back(part);
+        });
+      }
+    }
+    request.offset = page->end;
+  }
+  done({});
+}
+
+Coroutine SegmentReader::SnapshotObject(GroupId group, RangeSnapshot& snapshot, Callback<void> done) {
+  const SnapshotObjectRequest request{BuildTarget(group), snapshot.range};
+  const Result<SnapshotObjectReply> reply = co_await AwaitCallback<SnapshotObjectReply>(
+      [&](auto resume) { CallPrimary(group, request, std::move(resume)); });
+  if (!reply) co_return done(ForwardError(reply));
   snapshot.objects.push_back(reply->snapshot);
   snapshot.has_exact_holes &= reply->has_exact_holes;
   const bool has_moved = !stripes_.layout().moves.empty();
@@ -152,7 +186,7 @@ Coroutine SegmentReader::SnapshotObject(GroupId group, RangeSnapshot& snapshot, 
       if (!has_moved || stripes_.GetGroup(part.begin) == group) snapshot.stored_ranges.push_back(part);
     });
   }
-  done({});
+  ListHiddenRanges(group, snapshot, std::move(done));
 }
 
 StorageRequest SegmentReader::BuildRead(ByteRange range) {

@@ -11,6 +11,8 @@ struct RangeSnapshot {
   std::vector<ObjectSnapshot> objects;
   std::vector<ByteRange> stored_ranges;  // Of the objects. Sorted and not adjacent.
   bool has_exact_holes = true;
+  // The data of bases that a truncation's hole hides. Only a restore leaves any. Sorted and not adjacent.
+  std::vector<ByteRange> hidden_ranges;
 };
 
 // It never fetches another layout, so a request that an object refuses as stale is an error. It must outlive
@@ -31,6 +33,9 @@ class SegmentReader {
 
   ObjectTarget BuildTarget(GroupId group) const;
   StorageRequest BuildRead(ByteRange range);
+  template <typename Request>
+  Coroutine CallPrimary(GroupId group, Request request, Callback<typename Request::Reply> done);
+  Coroutine ListHiddenRanges(GroupId group, RangeSnapshot& snapshot, Callback<void> done);
   Coroutine SnapshotObject(GroupId group, RangeSnapshot& snapshot, Callback<void> done);
   void ReadUnit(ByteRange range, PieceParts& parts, Callback<void> done);
   Coroutine ReadBase(std::shared_ptr<const BaseMap> base, PieceParts& parts, Callback<void> done);

@@ -40,6 +40,25 @@ bool MayHaveLostWrites(const BaseRecord& base, GroupId group, uint64_t offset, u
   return reopening != nullptr && reopening->map_version <= lost_version;
 }
 
+bool HasDoubtfulUnit(const ClusterMap& map, const SegmentLayout& layout, const BaseRecord& base,
+                     std::span<const ByteRange> ranges) {
+  const auto is_doubtful = [&](GroupId id, uint64_t offset) {
+    const GroupInfo* group = map.FindGroup(id);
+    return group != nullptr && MayHaveLostWrites(base, id, offset, group->lost_version);
+  };
+  if (std::ranges::none_of(ListLayoutGroups(layout),
+                           [&](GroupId id) { return is_doubtful(id, base.range.end - 1); }))
+    return false;
+  const StripeMap stripes(layout);
+  for (const ByteRange& range : ranges) {
+    for (uint64_t offset = AlignDown(range.begin, layout.stripe_unit); offset < std::min(range.end, base.end);
+         offset += layout.stripe_unit) {
+      if (range.begin < base.end && is_doubtful(stripes.GetGroup(offset), offset)) return true;
+    }
+  }
+  return false;
+}
+
 void DistrustBase(BaseRecord& base, uint64_t offset) {
   base.map_version = 0;
   base.retired_end = std::min(base.retired_end, offset);

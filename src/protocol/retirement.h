@@ -7,7 +7,11 @@
 // Each function is about the stripe unit that contains `offset` and lies on `group`.
 #pragma once
 
+#include <span>
+
 #include "protocol/base.h"
+#include "protocol/cluster_map.h"
+#include "protocol/layout.h"
 
 namespace fairfs {
 
@@ -18,6 +22,9 @@ bool IsRetired(const SegmentBases& segment, GroupId group, uint64_t offset);
 // True if `group`, with this GroupInfo::lost_version, may have lost a write that the unit's `base` lacks. If
 // that holds for any unit of the group, it holds for the last one of the base's range.
 bool MayHaveLostWrites(const BaseRecord& base, GroupId group, uint64_t offset, uint64_t lost_version);
+// True if that holds for a unit in `ranges`, which are inside `base`, with the groups' versions in `map`.
+bool HasDoubtfulUnit(const ClusterMap& map, const SegmentLayout& layout, const BaseRecord& base,
+                     std::span<const ByteRange> ranges);
 
 // In the lost ranges of a file, every group counts as having at least this `lost_version`.
 inline constexpr uint64_t kRestoreLossVersion = 1;

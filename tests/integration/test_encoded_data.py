@@ -1,6 +1,9 @@
 """Erasure codes on real processes: the choice of a code, repair, fsck, status and find --damaged."""
+import errno
 import json
+import os
 
+import pytest
 from harness.disks import find_all_offsets, overwrite_range
 from harness.files import compare_files, put_files
 from harness.waiting import wait_until
@@ -82,6 +85,34 @@ def test_find_names_encoded_and_replicated_files_whose_disks_are_down(start_clus
     cluster.kill(*cluster.list_daemons("storage"))
     wait_until(lambda: not any(disk["is_up"] for disk in cluster.get_status()["disks"]))
     assert sorted(cluster.run("find", "/", "--damaged").stdout.split()) == sorted(contents | replicated)
+
+
+def test_find_names_a_migrated_file_whose_overwrite_is_lost(start_cluster):
+    cluster = start_cluster("--servers", 4, "--disk-size", "256MiB")
+    cluster.run("pool", "set", "capacity", "--code", "2+2")
+    contents = put_files(cluster, "data", 2, 1000)
+    cluster.run("migrate", "/")
+    marker = os.urandom(64)
+    with cluster.connect_client() as client, client.open("/data/1", "r+") as file:
+        file.write_at(0, marker)
+    servers = [server for server in range(4) if list(find_all_offsets(cluster.get_disk_path(server), marker))]
+    names = [f"storage-{server}" for server in servers]
+    cluster.kill(*names)
+    for name in names:
+        cluster.wipe(name)
+    cluster.start_daemons(*names)
+
+    def accept_loss():
+        for server in servers:
+            cluster.try_run("disk", "accept-loss", "--server", server)
+        with cluster.connect_client(timeout_s=2) as client, client.open("/data/1") as file:
+            with pytest.raises(OSError) as raised:
+                file.read_at(100, 1)
+        return raised.value.errno == errno.EIO
+
+    wait_until(accept_loss)
+    assert cluster.run("find", "/", "--damaged").stdout == "/data/1\n"
+    assert compare_files(cluster, {"/data/0": contents["/data/0"]}) == []
 
 
 def test_drain_moves_chunks_and_keeps_enough_failure_domains(start_cluster):

@@ -160,6 +160,46 @@ TEST_F(MigrationRestoreTest, TruncatedAndDeletedDataGivesAnErrorAndTheFileIsWrit
   }
 }
 
+TEST_F(MigrationRestoreTest, TruncatedDataStillGivesAnErrorAfterAnotherMigration) {
+  StartCluster();
+  PutFile(data_);
+  const MemoryStoreImage backup = BackUp();
+  Migrate();
+  const uint64_t size = 2 * kMiB + 5000;
+  Truncate(Open(AddUser()), size);
+  RunFor(10s);
+  Restore(backup);
+  for (int migration_count = 0; migration_count < 2; ++migration_count) {
+    Overwrite(kMiB, 100, migration_count);
+    Overwrite(3 * kMiB + 100, 100, migration_count);
+    Migrate();
+    EXPECT_EQ(CountReplicatedBytes(), 0);
+    const File file = Open(AddUser(), /*is_writable=*/false);
+    for (const uint64_t offset : {size, 3 * kMiB, 3 * kMiB + 200, 4 * kMiB})
+      EXPECT_ERROR(Read(file, offset, 4), ErrorCode::kCorrupt);
+    EXPECT_TRUE(Read(file, 0, size).value() == data_.substr(0, size));
+    EXPECT_EQ(Read(file, 3 * kMiB + 100, 100).value(), data_.substr(3 * kMiB + 100, 100));
+  }
+}
+
+TEST_F(MigrationRestoreTest, MigratedDataBelowALaterTruncationIsReadable) {
+  for (const uint64_t size : {0, 4900}) {
+    StartCluster();
+    data_.resize(5000);
+    PutFile(data_);
+    Migrate();
+    const MemoryStoreImage backup = BackUp();
+    Truncate(Open(AddUser()), size);
+    RunFor(10s);
+    Restore(backup);
+    const File file = Open(AddUser(), /*is_writable=*/false);
+    const Result<std::string> prefix = Read(file, 0, size);
+    ASSERT_OK(prefix);
+    EXPECT_TRUE(*prefix == data_.substr(0, size));
+    EXPECT_ERROR(Read(file, size, 100), ErrorCode::kCorrupt);
+  }
+}
+
 TEST_F(MigrationRestoreTest, RandomChangesBetweenTheBackupAndTheRestore) {
   const char* seed_count = std::getenv("FAIRFS_EVICTION_SEED_COUNT");
   for (uint64_t seed = 1; seed <= (seed_count == nullptr ? 5 : std::stoull(seed_count)) && !HasFailure();
