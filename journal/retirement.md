@@ -20,6 +20,8 @@ The cost is that the first write to a migrated range needs the leader, as the fi
 The first reopening begins at the write, so appends leave the earlier data retired. The second covers the base, so a random writer logs at most two.
 
 `disk accept-loss` without a full copy sets `GroupInfo::lost_version`. The group then refuses older layouts, and a gap gives `EIO` unless it was retired at that version.
+Such a base migrates again once those gaps are overwritten. The worker checks that, since only it knows what the objects store, and a later loss makes the group refuse its reads.
+Until then `find --damaged` lists the file. Bytes outside all bases are never retired ([HANG290](bugs/hang290-end-of-migrated-file-with-writer.md)).
 
 ## The rules, and the first seed that breaks without each
 

@@ -104,10 +104,9 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
 
   // Ends this read if its layout has changed, and otherwise reports whether the leader has answered.
   void FetchLayout(absl::AnyInvocable<void(bool is_confirmed)> done) {
-    const Deadline deadline{std::min(request_.deadline.time, context_.executor.GetTime() + kLayoutTimeout),
-                            request_.deadline.cancellation};
     layouts_.Resolve(
-        {.handle = access_.handle, .index = request_.target.object.segment, .must_be_fresh = true}, deadline,
+        {.handle = access_.handle, .index = request_.target.object.segment, .must_be_fresh = true},
+        MakeLeaderDeadline(),
         [this, self = shared_from_this(), done = std::move(done)](const Result<bool>& resolved) mutable {
           if (!done_) return;
           if (!resolved && ClassifyError(resolved.error().code) == ErrorClass::kPermanent)
@@ -123,12 +122,30 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
   // Migrated data must stay readable when both disks of its former group are lost.
   void CheckWhetherGroupIsEmpty() {
     FetchLayout([this](bool is_confirmed) {
-      if (is_confirmed && layouts_.IsRangeRetired(range_, layout_request_count_)) {
-        group_reply_ = StorageReply{.unwritten_ranges = {range_}};
-        return Advance();
-      }
-      RunAfter(kMaxRetryDelay, &UnitRead::CheckWhetherGroupIsEmpty);
+      if (is_confirmed && !base_) return CheckWhetherRangeIsPastEnd();
+      EndGroupCheck(is_confirmed && layouts_.IsRangeRetired(range_, layout_request_count_));
     });
+  }
+
+  // No base covers the units past the end of the file.
+  void CheckWhetherRangeIsPastEnd() {
+    access_.file->sizes->Query(
+        *access_.handle, MakeLeaderDeadline(),
+        [this, self = shared_from_this()](const Result<SizeSnapshot>& size) {
+          if (!done_) return;
+          EndGroupCheck(size && size->generation == generation_ && size->attributes.size <= range_.begin);
+        });
+  }
+
+  void EndGroupCheck(bool is_empty) {
+    if (!is_empty) return RunAfter(kMaxRetryDelay, &UnitRead::CheckWhetherGroupIsEmpty);
+    group_reply_ = StorageReply{.unwritten_ranges = {range_}};
+    Advance();
+  }
+
+  Deadline MakeLeaderDeadline() const {
+    return {std::min(request_.deadline.time, context_.executor.GetTime() + kLayoutTimeout),
+            request_.deadline.cancellation};
   }
 
   void RunAfter(Duration delay, void (UnitRead::*step)()) {

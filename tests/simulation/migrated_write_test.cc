@@ -314,6 +314,46 @@ TEST_F(LostGroupTest, LostWriteGivesAnErrorAndNeverTheBytesOfTheBase) {
   EXPECT_EQ(Read(reader, 4 * kMiB + 4, 3).value(), "new");
 }
 
+TEST_F(LostGroupTest, BaseMigratesAgainOnceItsDoubtfulDataIsOverwritten) {
+  Migrate();
+  const File writer = Open(AddUser());
+  ASSERT_OK(Write(writer, 4 * kMiB, "lost"));
+  Close(writer);
+  DestroyGroup(4 * kMiB);
+  AcceptLoss();
+  data_ = MakeData(data_.size(), 2);
+  PutFile(data_);
+  Migrate();
+  EXPECT_EQ(CountReplicatedBytes(), 0);
+  ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+}
+
+TEST_F(LostGroupTest, HolesBeforeAndAfterTheDataAreReadable) {
+  const File writer = Open(AddUser());
+  Truncate(writer, kMiB);
+  ASSERT_OK(Write(writer, 4 * kMiB, "data"));
+  Truncate(writer, 8 * kMiB);
+  Close(writer);
+  data_.resize(kMiB);
+  data_.resize(8 * kMiB);
+  data_.replace(4 * kMiB, 4, "data");
+  Migrate();
+  DestroyGroup(4 * kMiB);
+  const Result<std::string> contents = Read(Open(AddUser(), /*is_writable=*/false), 0, 32 * kMiB, 10s);
+  ASSERT_OK(contents);
+  EXPECT_TRUE(*contents == data_);
+}
+
+// HANG290, expected to fail.
+TEST_F(LostGroupTest, KnownIssueReadAtTheEndOfAFileWithAWriterWaits) {
+  Migrate();
+  Open(AddUser());
+  const File reader = Open(AddUser(), /*is_writable=*/false);
+  DestroyGroup(6 * kMiB);
+  const Result<std::string> contents = Read(reader, 0, data_.size() + 1, 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(contents.has_value()), "contents");
+}
+
 TEST_F(LostGroupTest, SizeOfAnOpenFileOutlivesItsObjects) {
   const File writer = Open(AddUser());
   const uint64_t offset = data_.size();
