@@ -50,6 +50,7 @@ the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each
 
 - [The formats of erasure-coded data](chunk-formats.md)
 - [The codec and the code sets](code-sets.md)
+- [Pools, spilling and demotion](pools.md)
 - [Repairing, moving and collecting chunks](chunk-repair.md)
 - [The chunk store](chunk-store.md)
 - [Reading bases: merging, decoding, hints and runs](base-reads.md)

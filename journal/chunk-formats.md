@@ -2,7 +2,7 @@
 
 Two copies in arrival order use 47% of the space, and give a segmented restart half of the disks' rate. The plan is to acknowledge writes from
 replica groups and then migrate each range of a file to an immutable *base* of Reed-Solomon chunks. These formats come first, because pools,
-migration, repair and the read path are built on them. No running cluster creates a base or evicts an extent yet.
+migration, repair and the read path are built on them.
 [Code sets](code-sets.md) and the [chunk store](chunk-store.md) have their own files.
 
 ## How many consecutive bytes go to one disk
@@ -52,7 +52,9 @@ Both sizes are in each base, so the choice can change without a new format.
 
 A truncation with a higher version than V cancels an eviction's `data_end`. A separate record for that would not commute with the eviction.
 
-## What remains to be built
+## What remained to be built
+
+All but the expiry has since been built: see [pools](pools.md), [migration](migration.md), [retirement](retirement.md), [reads](base-reads.md), [repair](chunk-repair.md) and [restore](migration-restore.md).
 
 [The protocol](migration-protocol.md) has the steps and the rules, and its model is their definition. This section says which of them the records already enforce, and which they leave to the caller.
 

@@ -506,3 +506,97 @@ Beside a narrow job it got **36** to 98%, and other jobs' requests waited for up
 The cause is not known, and it does not appear with all servers on one machine.
 
 Shares have not been measured on more than 64 machines.
+
+## All workloads on commit 88d8ddd
+
+Each ran once on the 32-core machine. Targets are in parentheses.
+
+| Workload | Servers | MiB/s | Limit | Latency and shares | Slowest request (2 s) | Steal |
+| --- | --- | --- | --- | --- | --- | --- |
+| `restart-segmented` | 16 | **1,114** (1,430) | 2,048 | | **2.96 s** | 6 |
+| `ensemble-day` | 32 | **418** (420); **6.9** for the slowest small job (7) | 525 and 8.8 | Read p99 17.1 ms (18); share 0.95 (0.8) | 0.77 s | 1 |
+| `checkpoint-alone` | 64 | **1,878** (3,690) | 4,096 | | 1.06 s | 364 |
+| `narrow-stream` | 64 | **2,678** (3,300); narrow job 162 (160) | 3,904 and 192 | | 1.94 s | 237 |
+| `checkpoint-many-disks` | 4 of 24 disks | 2,025 (2,000) | 5,200 | | 0.06 s | 1 |
+| `checkpoint-unaligned` | 16 | 943 (870) | 1,024 | | 0.15 s | 1 |
+| `crash-at-peak` | 16 | 853 (620) | 930 | | 0.99 s (3 s) | 0 |
+| `flash-mix` | 4 | 1,527 (1,500); journal 36.3 (24) | 1,890 | p99: journal 1.4 ms, lookups 1.9 ms (4); share 0.99 (0.8) | 1.32 s | 0 |
+| `main-job-small` | 8 | 414 (400) | 466 | Read p99 11.0 ms (15) | 0.24 s | 12 |
+| `narrow-late-segmented` | 24 | 1,274 (1,140); narrow job 181 (160) | 1,344 and 192 | | 1.08 s | 1 |
+| `narrow-reads` | 64 | 3,347 (3,300) | | Read p99 15.2 ms (25) | 1.40 s | 27 |
+| `overlapping-checkpoints` | 12 of 2 disks | | | Read p99 10.4 ms (15); share 0.99 (0.9) | 0.80 s | 0 |
+| `partitioned-processes` | 16 | 372 (330) | | Share in 2 s 0.88 (0.8) | 1.97 s | 11 |
+| `random-read-flood` | 16 | 670 (620) and 2.3 (2.0) | 818 and 2.8 | | 1.05 s | 1 |
+| `restart-file-per-process` | 16 | 1,669 (1,430) | 2,048 | | 0.60 s | 5 |
+| `slow-disk-at-peak` | 16 | 796 (720) | 880 | Read p99 11.5 ms (15) | 1.75 s (3 s) | 22 |
+| `striped-operations` | 16 | 129 (105) | | p99 112 ms (150) | 0.14 s | 1 |
+| `weights` | 16 | 92 for a heavy job (80) | 108 | Share 0.98 (0.95) | 1.98 s | 76 |
+
+- Steal does not explain the misses of `restart-segmented`, whose row predates the rule for [reads that have waited 0.7 s](../docs/library.md#read-ahead), and `ensemble-day`.
+- With a steal below 3, `checkpoint-alone` reaches **3,600-3,683 MiB/s**; most of that miss is the [cost of faster repair](read-redirection.md#the-lone-checkpoint).
+- In `narrow-stream`, some writes of ranks that have drifted apart [cannot move](../docs/moves.md#limits) off the narrow job's servers.
+- Of six [random variations](earlier-measurements.md#random-variations) of `main-job`, four met every target.
+
+## Medians against other file systems
+
+Each system has two durable replicas on 8 servers with one **modelled** or unthrottled disk each. The peers are Debian 12's Ceph 16.2, through librados,
+and GlusterFS 10.3, through libgfapi. Cells are medians of three alternating runs, in MiB/s unless stated.
+
+| Workload | fairfs | Ceph | GlusterFS | Ratio to the better peer | Target |
+| --- | --- | --- | --- | --- | --- |
+| `main-job-small`, checkpoint | 402 | 186 | 65 | **2.2** | 2.4 |
+| `main-job-small`, read p99 in ms | 9.9 | 25.5 | 52 | **0.39** | 0.33 |
+| `restart-read-small` | 797 | 109 | 344 | **2.3** | 4 |
+| `sequential-write` | 470 | 358 | 304 | 1.3 | |
+| `sequential-read` | 966 | 712 | 848 | 1.1 | |
+| `unthrottled-checkpoint` | 2,348 | 951 | 547 | 2.5 | 2 |
+| `sequential-write`, unthrottled | 2,956 | 2,125 | 2,082 | **1.4** | 2 |
+| `sequential-read`, unthrottled | 6,103 | 5,634 | 3,564 | **1.1** | 2 |
+
+Ceph has the lower p99 for unthrottled `sequential-read`, and a faster `cp` on a mount.
+Real hardware would favour the peers more, because the model has no drive cache and Ceph has no SSD for its log.
+
+## Variants that miss
+
+Each `write` file in `workloads/variants/` changes one property of `main-job-small`, and each `read` file one of `restart-read`.
+They run the production code in **virtual time** on **modelled** disks, so they have no CPU cost; `--real` uses
+processes instead. The targets are 85% of the limit with a p99 of 15 ms for writes, and 70% for reads. The limit counts seeks and
+no flushes. The journal has the [figures of 0.1.0](performance-0.1.0.md#other-inputs), and
+[later ones for reads](restart-reads.md).
+
+Two kinds of variant miss. With 16 KiB pieces or an 8 ms flush, blocking ranks have too little in flight to amortize the flushes. On a disk that is 80% full with garbage
+in every zone (`write-aged`), a checkpoint gets a third of the limit for 10 s, while the cleaner frees room.
+
+## One server with release 0.1.0
+
+On [release 0.1.0](performance-0.1.0.md#one-server-and-one-client), one server took 2.7-4.4 GB/s of 64 KiB writes on
+3.7-3.9 cores; see also its [roofline](performance-0.1.0.md#roofline).
+
+## Stalls of faults with release 0.2.0
+
+The stall of a fault is the latency of the slowest operation during it. Seeds 1 to 6 of this command, each on an 8-core
+virtual machine, injected 180 faults into 718,000 operations, with no violation. Each cell is the longest stall of 12 faults, in seconds:
+
+| Target | Kill | Pause | Power loss | Empty disk or directory | Old image |
+| --- | --- | --- | --- | --- | --- |
+| A storage server | 0.91 | 1.65 | 0.95 | 0.91 | 1.44 |
+| The metadata leader | 1.39 | 1.54 | | 1.40 | 1.43 |
+| An etcd member | 0.90 | 0.83 | | 0.48 | 0.90 |
+| Every daemon, restarted at once | 1.36 | | 1.38 | | |
+
+## Power losses of five machines with release 0.2.0
+
+Five virtual machines lost power together ten times, and each time one stayed dead, so each round needed `fairfs disk accept-loss`.
+None of 173,803 operations broke a promise, and all 8,777 files read back.
+
+## The numbered traps of replication
+
+| N | Trap | N | Trap |
+| --- | --- | --- | --- |
+| 1 | Acknowledging one copy | 8 | Retrying a failed flush |
+| 2 | A write is read and then lost | 9 | Damage that reads as a hole |
+| 3 | A retry is applied twice | 10 | A half-written stripe unit |
+| 4 | A replaced primary serves reads | 11 | Late writes and retries around a truncation |
+| 5 | Split brain | 12 | A late write recreates a deleted file |
+| 6 | An old or empty disk returns | 13 | An extension that other clients do not see |
+| 7 | Acknowledging before the flush | 14 | Too few or too many replica pairs |
