@@ -71,6 +71,20 @@ configuration, status, repair and the disk model, and were not built. Even the f
 
 An idle write of 64 KiB on the Intel machine took 402 us before and 223 us after these changes and those of [the transport](io-threads.md), in one run each. A power loss of one of 4 flash servers at full load stalled writes for 0.9 s.
 
+## Result
+
+Three alternating runs on the EPYC machine, of be2603d and ff7ccbb, with `lab-burst.toml` cut to 8 s and `main-job.toml` to 10 s.
+
+| | Before | After | Target |
+| --- | --- | --- | --- |
+| `lab-burst`, MiB/s; p99 | Could not run | 2,900 and 3,195; 6.7 and 6.0 ms. The third run failed while it migrated its input | 7,950; 5 ms |
+| Its CPU time for each GiB | | 7.9 to 8.0 s, four times the relay's, which moved 10,800 to 11,200 MiB/s | 1.4 times |
+| An idle write of 64 KiB | 332 to 367 us | 314 to 352 us | 150 us |
+| `main-job`, MiB/s; the worst job's read p99 | 2,930 to 2,973; 15.8 to 20.3 ms | 2,957 to 2,997; 17.0 to 18.4 ms | 3,150; 15 ms |
+| Its servers' cores | 17.0 to 17.5 | 15.8 to 16.7 | |
+
+The relay shows that the machine is not the limit. The hand-overs between threads and the logic for each write are.
+
 ## Without io_uring
 
 The threads that block on the disk now also gather its writes. They start on demand, and their limit, which is the disk's queue depth, rose from 4 to 32. A flush still waits for a turn of the loop after its writes.
