@@ -154,8 +154,7 @@ Result<void> Benchmark::PrepareJob(size_t job_index) {
   FAIRFS_RETURN_IF_ERROR(runner.Open(options_));
   runner.Start(GetMonotonicTime());
   FAIRFS_RETURN_IF_ERROR(runner.WaitUntilFinished());
-  if ((workload_.flash.disks_per_server == 0 && !workload_.erasure_code) || !job.layout.servers.empty())
-    return {};
+  if (!workload_.MigratesInputs() || !job.layout.servers.empty()) return {};
   return MigrateDirectory(*client_, assignment.directory);
 }
 

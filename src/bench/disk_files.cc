@@ -12,6 +12,8 @@
 #include "common/parallel_tasks.h"
 #include "common/parse.h"
 #include "disk/controlled_device.h"
+#include "erasure/base_planner.h"
+#include "erasure/pool_shares.h"
 
 namespace fairfs {
 namespace {
@@ -40,6 +42,16 @@ struct DiskDemand {
   double GetStoredBytes() const { return input_bytes + std::min(output_bytes, written_bytes); }
 };
 
+// Returns the bytes that the disks store for each byte of an input file, before or after its migration.
+double EstimateInputCopyCount(const Workload& workload) {
+  if (!workload.MigratesInputs()) return 2;
+  std::vector<PoolDisk> disks(workload.server_count);
+  for (size_t server = 0; server < disks.size(); ++server)
+    disks[server].failure_domain = std::to_string(server);
+  const ErasureCode code = workload.erasure_code.value_or(ChooseDefaultCode(disks));
+  return std::max(2.0, 1.0 * code.GetWidth() / code.data_count);
+}
+
 // Returns the demand of `job` on each of its `disk_count` disks.
 DiskDemand EstimateJobDemand(const JobSpec& job, const Workload& workload, double disk_count) {
   const uint64_t write_size = job.GetWriteFraction() > 0 ? job.request_size : job.prepare.request_size;
@@ -53,7 +65,7 @@ DiskDemand EstimateJobDemand(const JobSpec& job, const Workload& workload, doubl
     written_bytes =
         std::min(written_bytes, (2 * job.rate_per_s * seconds + 16) * job.request_size * bytes_per_byte);
   if (!job.CreatesFiles()) {
-    const double factor = job.OverwritesFiles() ? kOverwriteFactor : 1;
+    const double factor = job.OverwritesFiles() ? kOverwriteFactor : EstimateInputCopyCount(workload) / 2;
     return {.input_bytes = file_bytes * factor, .written_bytes = written_bytes};
   }
   return {.output_bytes = std::min(file_bytes * kRetainedFileCount, written_bytes),
@@ -91,6 +103,11 @@ std::vector<DiskDemand> EstimateDiskDemands(const Workload& workload) {
       demand.lag_bytes = std::max(demand.lag_bytes, job_demand.lag_bytes);
       demand.written_bytes += job_demand.written_bytes;
     }
+  }
+  // Chunks spread less evenly than stripe units.
+  for (DiskDemand& demand : demands) {
+    if (workload.MigratesInputs() && demand.input_bytes > 0)
+      demand.input_bytes += BaseGeometry().chunk_length;
   }
   if (!workload.disk_model) return demands;
   const double max_bytes = ConvertToSeconds(workload.duration) * workload.disk_model->bandwidth_mib_s * kMiB;

@@ -101,6 +101,8 @@ struct Workload {
 
   std::vector<JobSpec> jobs;      // Copies are expanded.
   std::vector<FaultSpec> faults;  // In order of time.
+
+  bool MigratesInputs() const { return flash.disks_per_server != 0 || erasure_code; }
 };
 
 // `overrides` are as for TomlTable::Parse. If `cluster` is not null, it replaces the [cluster] table.

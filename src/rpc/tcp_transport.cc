@@ -163,7 +163,7 @@ class TcpTransport final : public Transport, private PeerOwner {
       available_count = std::min<uint64_t>(available_count, limit.rlim_cur - entry.descriptor - 1);
     uint64_t& user_count = user_connection_counts_[peer.uid];
     if (user_count > available_count * kMaxUserConnectionRatio) {
-      const auto error =
+      auto error =
           MakeError(ErrorCode::kLimitExceeded, "uid {} has {} connections, and {} remain for other users",
                     peer.uid, user_count, available_count);
       LogRejection(error.value().message);

@@ -82,6 +82,7 @@ Simulation::Simulation(FairnessScenario scenario)
 
 void Simulation::PrepareInputs() {
   std::vector<double> bandwidths;
+  bandwidths.reserve(scenario_.disks.size());
   for (const DiskModel& model : scenario_.disks) bandwidths.push_back(model.bandwidth_bytes_per_s);
   const std::vector<double> rates = ComputeIdealRates(scenario_.jobs, bandwidths);
   for (size_t index = 0; index < jobs_.size(); ++index) {

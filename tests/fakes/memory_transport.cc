@@ -87,7 +87,7 @@ class MemoryNetwork::Endpoint final : public Transport {
   }
 
   Result<Address> Listen(const Address& address, RequestHandler handler) override {
-    const Address bound_address =
+    Address bound_address =
         address.ends_with(":0")
             ? fmt::format("{}:{}", address.substr(0, address.size() - 2), ++state_->last_port)
             : address;
@@ -120,7 +120,8 @@ class MemoryNetwork::Endpoint final : public Transport {
       Endpoint* caller = state->FindEndpoint(caller_id);
       if (caller == nullptr || state->FindEndpoint(server_id) == nullptr) return;
       const Result<void> checked = reply ? CheckMessageSize(*reply) : Result<void>();
-      caller->SendReply(call_id, checked ? std::move(reply) : ForwardError(checked));
+      if (!checked) reply = ForwardError(checked);
+      caller->SendReply(call_id, reply);
     };
   }
 

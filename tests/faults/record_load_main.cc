@@ -74,6 +74,7 @@ Result<void> RunLoad(const std::string& config_path, uint64_t seed) {
   FAIRFS_RETURN_IF_ERROR(load.Start());
   std::deque<FileWriter> writers;
   std::vector<std::jthread> threads;
+  threads.reserve(kFileWriterCount);
   for (uint32_t index = 0; index < kFileWriterCount; ++index) {
     threads.emplace_back([&writer = writers.emplace_back(**client, index)](const std::stop_token& stop) {
       writer.WriteUntilStopped(stop);

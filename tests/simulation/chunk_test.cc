@@ -34,6 +34,7 @@ class ChunkScenario : public testing::Test {
     transport_ = cluster_->network().CreateTransport(*executor_, "worker", {.is_server = true});
     map_ = cluster_->WaitUntilSettled().value().map;
     std::vector<PoolDisk> disks;
+    disks.reserve(map_.disks.size());
     for (const DiskInfo& disk : map_.disks)
       disks.push_back({disk.id, disk.failure_domain, disk.capacity_bytes});
     table_ = {.code = kCode};
@@ -73,6 +74,7 @@ class ChunkScenario : public testing::Test {
   CodedPiece MakeChunk(const ChunkId& id) const {
     if (id.member_index < kCode.data_count) return MakeDataChunk(id);
     std::vector<CodedPiece> data;
+    data.reserve(kCode.data_count);
     for (uint8_t index = 0; index < kCode.data_count; ++index)
       data.push_back(MakeDataChunk({id.set, id.base, index}));
     return EncodeParity(kCode, data).value().at(id.member_index - kCode.data_count);

@@ -114,6 +114,7 @@ TEST_F(DiskFaultTest, ReadsThatAHungDiskWouldDeferGoToTheOtherMember) {
   RunFor(1s);
   FailReadsFrom(*primary_, 0);
   std::vector<OperationId> reads;
+  reads.reserve(48);
   for (uint32_t index = 0; index < 48; ++index) reads.push_back(Submit(index % 3, MakeRead(0, kMiB)));
   RunFor(5s);
   EXPECT_EQ(std::ranges::count_if(reads, [this](OperationId read) { return IsPending(read); }), 0);

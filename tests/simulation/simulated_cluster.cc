@@ -22,6 +22,7 @@ constexpr ClientId kAdminClient{1};
 
 std::vector<Address> ListMetadataAddresses(uint32_t host_count) {
   std::vector<Address> addresses;
+  addresses.reserve(host_count);
   for (uint32_t index = 0; index < host_count; ++index)
     addresses.push_back(fmt::format("metadata{}:1", index));
   return addresses;
