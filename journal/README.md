@@ -62,6 +62,7 @@ the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each
 ## Metadata
 
 - [The metadata log](metadata-log.md)
+- [The metadata leader on thousands of disks](metadata-scale.md)
 - [Restarting etcd members and metadata servers](consensus-recovery.md)
 - [Bursts of truncations](truncation-bursts.md)
 - [Appends whose client stalls or dies](appends.md)

@@ -6,6 +6,7 @@
 #include <iostream>
 #include <thread>
 
+#include "metadata/peer_messages.h"
 #include "metadata/test_processes.h"
 #include "rpc/socket.h"
 
@@ -17,8 +18,8 @@ using Clock = std::chrono::steady_clock;
 struct BenchmarkOptions {
   std::string directory = "/var/tmp";
   bool is_persistent = false;
-  std::vector<std::string> phases = {"populate", "create", "mknod", "stat",
-                                     "storm",    "herd",   "large", "failover"};
+  std::vector<std::string> phases = {"populate", "create", "allocate", "mknod", "stat",    "storm",
+                                     "herd",     "large",  "silence",  "wipe",  "failover"};
   uint64_t file_count = 500'000;
   uint32_t thread_count = 4;
   uint32_t request_count = 1024;  // In flight.
@@ -29,6 +30,7 @@ struct BenchmarkOptions {
 constexpr uint32_t kStorageServerCount = 64;
 constexpr uint32_t kDirectoryCount = 64;
 constexpr uint32_t kProcessCount = 2000;
+constexpr uint32_t kCheckpointFileCount = 128'000;
 
 // Performs operation number `index` and then runs the task.
 using Step = std::function<void(RetryingClient&, uint64_t index, Task done)>;
@@ -60,6 +62,10 @@ void OpenAndClose(RetryingClient& client, OpenRequest request, Task done) {
 
 OpenRequest MakeCreate(std::string path) {
   return {.path = {.path = std::move(path)}, .is_writable = true, .create = true};
+}
+
+GetSegmentsRequest MakeAllocation(const OpenReply& open) {
+  return {.file = open.file.capability.file, .handle = open.handle, .first_index = 1, .allocate = true};
 }
 
 std::string GetFilePath(uint64_t index) { return fmt::format("d{}/file.{}", index % kDirectoryCount, index); }
@@ -94,6 +100,9 @@ class Benchmark {
   void RunPhase(const std::string& phase) {
     leader_pid_ = cluster_.GetPid("metadata", FindLeaderIndex(*loop_, client_));
     if (phase == "create") RunLoad(MakeCreateLoad("create+close"));
+    if (phase == "allocate") MeasureAllocation();
+    if (phase == "silence") MeasureSilentServer();
+    if (phase == "wipe") MeasureWipedFollower();
     if (phase == "mknod") RunLoad(MakeNodeLoad());
     if (phase == "populate") Populate();
     if (phase == "stat") MeasureStats();
@@ -218,14 +227,65 @@ class Benchmark {
     }
   }
 
-  void MeasureStorm() {
+  // A checkpoint of one file for each rank, each of which is longer than its first segment.
+  void MeasureAllocation() {
+    Load load =
+        MakeSaturatingLoad("create+allocate+close", [this](RetryingClient& client, uint64_t, Task done) {
+          CallOrAbort(client, MakeCreate(GetFilePath(file_count_++)),
+                      [&client, done = std::move(done)](const OpenReply& open) mutable {
+                        const CloseRequest close{.file = open.file.capability.file,
+                                                 .handle = open.handle,
+                                                 .report = {.data_end = 2 * kMiB}};
+                        CallOrAbort(client, MakeAllocation(open),
+                                    [&client, close, done = std::move(done)](const FileView&) mutable {
+                                      CallOrAbort(client, close,
+                                                  [done = std::move(done)](EmptyReply) mutable { done(); });
+                                    });
+                      });
+        });
+    load.end_index = kCheckpointFileCount;
+    load.duration = 20s;
+    RunLoad(load);
+  }
+
+  // The maximum latency is the stall. The phase "large" creates the groups that must be repaired.
+  void MeasureSilentServer() {
+    storage_loop_->PostFromAnyThread([this] { storage_.silent_server_count = 1; });
+    RunLoad(MakeOpenLoad("open-with-silent-server", 5s));
+    storage_loop_->PostFromAnyThread([this] { storage_.silent_server_count = 0; });
+  }
+
+  void MeasureWipedFollower() {
+    const uint32_t follower = (FindLeaderIndex(*loop_, client_) + 1) % ProcessCluster::kMemberCount;
+    cluster_.Kill("metadata", follower);
+    std::filesystem::remove_all(cluster_.config().metadata_servers[follower].directory);
+    const Clock::time_point start_time = Clock::now();
+    cluster_.StartServer(follower);
+    std::thread load_thread([this] { RunLoad(MakeCreateLoad("create-during-copy")); });
+    for (bool is_current = false; !is_current; std::this_thread::sleep_for(50ms)) {
+      SendRequest(client_.transport(), addresses_[follower], GetReplicaStatusRequest(), 1s,
+                  [&](const Result<ReplicaStatus>& status) {
+                    is_current = status && status->state == ReplicaState::kCurrent;
+                    loop_->Stop();
+                  });
+      loop_->Run();
+    }
+    fmt::print("a wiped follower caught up in {:.1f} s\n", ConvertToSeconds(Clock::now() - start_time));
+    load_thread.join();
+  }
+
+  Load MakeOpenLoad(std::string name, Duration duration) {
     Call(MakeCreate("shared"));
-    Load reader{.name = "open-alone",
-                .duration = ConvertFromSeconds(options_.duration_s / 3),
-                .step = [](RetryingClient& client, uint64_t, Task done) {
-                  CallOrAbort(client, OpenRequest{.path = {.path = "shared"}},
-                              [done = std::move(done)](const OpenReply&) mutable { done(); });
-                }};
+    return {.name = std::move(name),
+            .duration = duration,
+            .step = [](RetryingClient& client, uint64_t, Task done) {
+              CallOrAbort(client, OpenRequest{.path = {.path = "shared"}},
+                          [done = std::move(done)](const OpenReply&) mutable { done(); });
+            }};
+  }
+
+  void MeasureStorm() {
+    Load reader = MakeOpenLoad("open-alone", ConvertFromSeconds(options_.duration_s / 3));
     RunLoad(reader);
     Load storm = MakeCreateLoad("create-storm");
     storm.request_count *= 8;
@@ -246,11 +306,7 @@ class Benchmark {
     load.step = [](RetryingClient& client, uint64_t, Task done) {
       CallOrAbort(client, MakeCreate("herd"),
                   [&client, done = std::move(done)](const OpenReply& open) mutable {
-                    CallOrAbort(client,
-                                GetSegmentsRequest{.file = open.file.capability.file,
-                                                   .handle = open.handle,
-                                                   .first_index = 1,
-                                                   .allocate = true},
+                    CallOrAbort(client, MakeAllocation(open),
                                 [done = std::move(done)](const FileView&) mutable { done(); });
                   });
     };

@@ -59,6 +59,21 @@ class StoreSnapshot {
   virtual void ReadPage(std::string first_key, size_t max_bytes, Callback<std::vector<KeyValue>> done) = 0;
 };
 
+struct StoreFile {
+  std::string name;
+  uint64_t size = 0;
+};
+
+// The contents of a store at one moment, as files that another store of the same kind can import.
+class StoreExport {
+ public:
+  virtual ~StoreExport() = default;
+
+  virtual const std::vector<StoreFile>& files() const = 0;
+  // The range lies inside the file. The result may be shorter.
+  virtual void ReadFile(size_t file_index, uint64_t offset, size_t length, Callback<std::string> done) = 0;
+};
+
 // Write, Clear and Flush take effect in the order of the calls. A crash preserves a prefix of them that
 // includes everything before the last completed Flush. Callbacks run on the caller's executor, those of Write
 // and Clear in order, and never before the call returns.
@@ -79,6 +94,16 @@ class KeyValueStore {
   virtual void Write(std::string changes, Callback<void> done) = 0;
   virtual void Clear(Callback<void> done) = 0;
   virtual void Flush(Callback<void> done) = 0;
+
+  // Exports what the last completed Flush has preserved, or more. The result must not outlive this store.
+  virtual void ExportFiles(Callback<std::shared_ptr<StoreExport>> done) = 0;
+  // The steps of an import, one at a time. The contents do not change before CommitImport.
+  virtual void DiscardImport(Callback<void> done) = 0;
+  virtual void AppendToImport(std::string file_name, std::string data, Callback<void> done) = 0;
+  // Checks all imported files, and returns their value of `key`, which must exist.
+  virtual void VerifyImport(std::string key, Callback<std::string> done) = 0;
+  // Replaces the contents atomically and durably, after all earlier writes. Open snapshots may then fail.
+  virtual void CommitImport(Callback<void> done) = 0;
 
  protected:
   // Reads `keys` and the keys that their records refer to.

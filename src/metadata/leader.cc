@@ -123,8 +123,7 @@ Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, L
 HeartbeatReply Leader::HandleHeartbeat(const HeartbeatRequest& request) {
   storage_contact_.HandleHeartbeat(request, cluster_.ReadClock());
   cluster_.HandleHeartbeat(request);
-  HeartbeatReply reply{.map_update = map_updates().GetChangesSince(request.map_version),
-                       .suspensions = leases_.holders().GetSuspensions(request.suspension_version),
+  HeartbeatReply reply{.suspensions = leases_.holders().GetSuspensions(request.suspension_version),
                        .leader_clock = cluster_.ReadClock()};
   reply.fenced_writers = leases_.fences().HandleHeartbeat(request, reply.leader_clock);
   if (jobs_.GetVersion() > request.job_table_version) reply.job_table = jobs_.GetTable();

@@ -31,11 +31,12 @@ class Leader {
   void HandleClientRequest(const Peer& peer, Message message, Callback<Message> done);
 
   // These answer from committed state in memory, without queuing.
-  HeartbeatReply HandleHeartbeat(const HeartbeatRequest& request);
+  HeartbeatReply HandleHeartbeat(const HeartbeatRequest& request);  // Leaves `map_update` empty.
   size_t CountStorageServers() const { return cluster_.CountStorageServers(); }
   bool IsAwaitingAttachment() const { return cluster_.is_awaiting_attachment(); }
   WallTime GetReportTime() { return report_clock_.GetTime(); }
   MapUpdateCache& map_updates() { return cluster_.committed_updates(); }
+  const ClusterMap& map() const { return cluster_.committed_map(); }
 
   void FindDeletedFiles(const FindDeletedFilesRequest& request, Callback<FindDeletedFilesReply> done);
 

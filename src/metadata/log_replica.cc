@@ -57,7 +57,7 @@ Result<void> LogReplica::Start() {
     read_term_ = position_.term;
     ReadLog();
   } else {
-    store_.Clear(RequireSuccess([this] { ReadLog(); }));  // Removes an interrupted snapshot transfer.
+    store_.Clear(RequireSuccess([this] { ReadLog(); }));  // Removes an interrupted restore.
   }
   executor_.SchedulePeriodically(kFlushInterval, [this] { FlushIfDue(); });
   return {};
@@ -344,35 +344,41 @@ void LogReplica::InstallSnapshot(uint64_t min_index) {
                              position_.index, min_index)});
   }
   const Address source = peers_[snapshot_attempt_count_++ % peers_.size()];
-  auto consume = [this, min_index, is_first_page = true](const AppliedPosition& position, std::string changes,
-                                                         Callback<void> done) mutable {
-    if (position.log_id != head_.log_id || position.index < min_index ||
-        (position.index == position_.index && position.term == position_.term)) {
-      return done(MakeError(ErrorCode::kUnavailable, "its state is at entry {} of log {:x}", position.index,
-                            position.log_id));
+  auto check_position = [this, min_index](const AppliedPosition& position) -> Result<void> {
+    if (position.log_id == head_.log_id && position.index >= min_index &&
+        (position.index != position_.index || position.term != position_.term)) {
+      return {};
     }
-    // The old state is kept until a usable source exists.
-    if (std::exchange(is_first_page, false)) {
-      position_.index = read_index_ = read_term_ = durable_index_ = 0;
-      ++clear_count_;
-      partial_changes_.clear();
-      store_.Clear(RequireSuccess(nullptr));
-    }
-    store_.Write(std::move(changes), RequireSuccess([done = std::move(done)]() mutable { done({}); }));
+    return MakeError(ErrorCode::kUnavailable, "its state is at entry {} of log {:x}", position.index,
+                     position.log_id);
   };
   is_copying_ = true;
-  DownloadSnapshot(transport_, source, std::move(consume), [this, source](Result<AppliedPosition> position) {
+  ImportStoreFiles(transport_, source, store_, check_position,
+                   [this, source](Result<AppliedPosition> position) {
+                     if (position) {
+                       spdlog::info("copied the metadata at log entry {} from {}", position->index, source);
+                       return CommitImport(*position);
+                     }
+                     spdlog::warn("cannot copy the metadata from {}: {}", source, position.error().message);
+                     store_.DiscardImport(RequireSuccess([this] {
+                       is_copying_ = false;
+                       page_time_ = executor_.GetTime();
+                       ScheduleRead(200ms);
+                     }));
+                   });
+}
+
+void LogReplica::CommitImport(const AppliedPosition& position) {
+  position_.index = read_index_ = read_term_ = durable_index_ = 0;
+  ++clear_count_;
+  partial_changes_.clear();
+  store_.CommitImport(RequireSuccess([this, position] {
     is_copying_ = false;
     page_time_ = executor_.GetTime();
-    if (!position) {
-      spdlog::warn("cannot copy the metadata from {}: {}", source, position.error().message);
-      return ScheduleRead(200ms);
-    }
-    spdlog::info("copied the metadata at log entry {} from {}", position->index, source);
-    snapshot_index_ = read_index_ = position->index;
-    read_term_ = position->term;
+    snapshot_index_ = read_index_ = position.index;
+    read_term_ = position.term;
     Apply({}, [this] { ReadLog(); });
-  });
+  }));
 }
 
 }  // namespace fairfs

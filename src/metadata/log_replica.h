@@ -91,6 +91,7 @@ class LogReplica {
   void Apply(std::string changes, Task on_applied);
   void FlushIfDue();
   void InstallSnapshot(uint64_t min_index);
+  void CommitImport(const AppliedPosition& position);
   Callback<void> RequireSuccess(Task next);
 
   Executor& executor_;

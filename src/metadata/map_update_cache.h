@@ -1,4 +1,4 @@
-// Recent results of ClusterMap::GetChangesSince.
+// Recent results of ClusterMap::GetChangesSince, encoded.
 #pragma once
 
 #include <map>
@@ -14,20 +14,13 @@ class MapUpdateCache {
   // `map` must outlive this object.
   explicit MapUpdateCache(const ClusterMap& map) : map_(map) {}
 
-  const ClusterMapUpdate& GetChangesSince(uint64_t known_version) { return GetEntry(known_version).update; }
   const std::string& EncodeChangesSince(uint64_t known_version);
 
  private:
-  struct Entry {
-    ClusterMapUpdate update;
-    std::string encoding;  // Empty until it is needed.
-  };
-
-  Entry& GetEntry(uint64_t known_version);
-
   const ClusterMap& map_;
-  std::map<uint64_t, Entry> entries_;  // By known version. All are of the same version of `map_`.
-  size_t row_count_ = 0;               // The entries, and their disks and groups.
+  uint64_t version_ = 0;                       // Of `map_`, when `encodings_` was filled.
+  std::map<uint64_t, std::string> encodings_;  // By known version.
+  size_t byte_count_ = 0;
 };
 
 }  // namespace fairfs

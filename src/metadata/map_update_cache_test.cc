@@ -15,7 +15,6 @@ TEST(MapUpdateCacheTest, AnswersLikeTheMapAfterEachChange) {
     for (const uint64_t known_version : {2, 0, 1, 2, 3, 9, 0}) {
       const std::string expected = Encode(map.GetChangesSince(known_version));
       EXPECT_EQ(cache.EncodeChangesSince(known_version), expected);
-      EXPECT_EQ(Encode(cache.GetChangesSince(known_version)), expected);
     }
   }
 }

@@ -7,6 +7,8 @@
 #include "common/test_support.h"
 #include "metadata/backup.h"
 #include "metadata/etcd_log.h"
+#include "metadata/rocksdb_files.h"
+#include "metadata/rocksdb_store.h"
 #include "metadata/test_processes.h"
 
 namespace fairfs {
@@ -129,6 +131,92 @@ TEST_F(MetadataServerTest, SurvivesKillsAndOldOrEmptyDirectories) {
   ExpectAllDirectories();
   cluster.Kill("metadata", FindLeaderIndex(*loop, client));
   ExpectAllDirectories();
+}
+
+// Two RocksDB stores with different values of one key. Only for a child process; see ProcessCluster.
+class StorePair {
+ public:
+  explicit StorePair(const fs::path& directory)
+      : target_directory(directory / "target"),
+        source(OpenRocksDbStore(*loop, directory / "source").value()),
+        target(OpenRocksDbStore(*loop, target_directory).value()) {
+    for (const auto& [store, value] : {std::pair(source.get(), "new"), std::pair(target.get(), "old")}) {
+      std::string changes;
+      AppendChange("key", value, changes);
+      AppendChange(value, value, changes);
+      FAIRFS_CHECK(Wait<void>(*store, &KeyValueStore::Write, changes).has_value());
+      FAIRFS_CHECK(Wait<void>(*store, &KeyValueStore::Flush).has_value());
+    }
+  }
+
+  template <typename T>
+  Result<T> Wait(auto& object, auto method, auto... arguments) {
+    Result<T> result;
+    (object.*method)(arguments..., [&](Result<T> outcome) {
+      result = std::move(outcome);
+      loop->Stop();
+    });
+    loop->Run();
+    return result;
+  }
+
+  // Returns the result of the verification.
+  Result<std::string> StageFiles(bool damages_tables) {
+    const auto exported = Wait<std::shared_ptr<StoreExport>>(*source, &KeyValueStore::ExportFiles).value();
+    FAIRFS_RETURN_IF_ERROR(Wait<void>(*target, &KeyValueStore::DiscardImport));
+    for (size_t index = 0; index < exported->files().size(); ++index) {
+      const auto& [name, size] = exported->files()[index];
+      std::string data = Wait<std::string>(*exported, &StoreExport::ReadFile, index, 0, size).value();
+      if (damages_tables && name.ends_with(".sst")) data[4] ^= 1;
+      FAIRFS_RETURN_IF_ERROR(Wait<void>(*target, &KeyValueStore::AppendToImport, name, data));
+    }
+    return Wait<std::string>(*target, &KeyValueStore::VerifyImport, "key");
+  }
+
+  void ReopenTarget() {
+    target.reset();
+    target = OpenRocksDbStore(*loop, target_directory).value();
+  }
+
+  bool HasOnlyValue(const std::string& value) const {
+    return target->Get("key").value() == value && target->Get(value).value() == value &&
+           target->Scan({"a", "z"}, 10, ScanOrder::kAscending).value().size() == 2;
+  }
+
+  const fs::path target_directory;
+  const std::unique_ptr<EventLoop> loop = EventLoop::Create();
+  const std::unique_ptr<KeyValueStore> source;
+  std::unique_ptr<KeyValueStore> target;
+};
+
+TEST_F(MetadataServerTest, ImportChangesNothingUntilItIsCommitted) {
+  EXPECT_TRUE(cluster.RunInChild([&] {
+    StorePair stores(cluster.directory());
+    FAIRFS_CHECK(!stores.StageFiles(/*damages_tables=*/true));
+    FAIRFS_CHECK(!stores.Wait<void>(*stores.target, &KeyValueStore::AppendToImport, "../1.sst", "data"));
+    FAIRFS_CHECK(stores.StageFiles(/*damages_tables=*/false) == "new");
+    stores.ReopenTarget();
+    FAIRFS_CHECK(stores.HasOnlyValue("old") && !fs::exists(stores.target_directory / "import"));
+
+    const std::shared_ptr<StoreSnapshot> snapshot = stores.target->CreateSnapshot();
+    FAIRFS_CHECK(stores.StageFiles(/*damages_tables=*/false) == "new");
+    FAIRFS_CHECK(stores.Wait<void>(*stores.target, &KeyValueStore::CommitImport).has_value());
+    FAIRFS_CHECK(stores.HasOnlyValue("new"));
+    FAIRFS_CHECK(!stores.Wait<std::vector<KeyValue>>(*snapshot, &StoreSnapshot::ReadPage, "", kMiB));
+    return Result<void>();
+  }));
+}
+
+TEST_F(MetadataServerTest, CommittedImportIsInstalledAfterACrash) {
+  EXPECT_TRUE(cluster.RunInChild([&] {
+    StorePair stores(cluster.directory());
+    FAIRFS_CHECK(stores.StageFiles(/*damages_tables=*/false) == "new");
+    FAIRFS_CHECK(RocksDbImport(stores.target_directory).Commit().has_value());
+    fs::remove(stores.target_directory / "CURRENT");  // The installation had begun.
+    stores.ReopenTarget();
+    FAIRFS_CHECK(stores.HasOnlyValue("new") && !fs::exists(stores.target_directory / "import.committed"));
+    return Result<void>();
+  }));
 }
 
 TEST_F(MetadataServerTest, RestoresABackupIntoAnEmptyCluster) {

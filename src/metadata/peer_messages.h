@@ -1,4 +1,4 @@
-// Messages between metadata servers, and for backups. Types 650 to 659.
+// Messages between metadata servers, and for backups. Types 650 to 659, 770 and 771.
 #pragma once
 
 #include "metadata/key_value_store.h"
@@ -41,6 +41,32 @@ struct ReadSnapshotRequest {
 
   uint64_t snapshot_id = 0;  // Zero creates a snapshot.
   std::string first_key;
+};
+
+struct ExportStoreReply {
+  uint64_t snapshot_id = 0;
+  std::string position;  // An encoded AppliedPosition. The files may be at a later one.
+  std::vector<StoreFile> files;
+};
+
+struct ExportStoreRequest {
+  static constexpr MessageType kType = 770;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = ExportStoreReply;
+};
+
+struct StoreFilePiece {
+  std::string data;
+};
+
+struct ReadStoreFileRequest {
+  static constexpr MessageType kType = 771;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = StoreFilePiece;
+
+  uint64_t snapshot_id = 0;
+  uint32_t file_index = 0;
+  uint64_t offset = 0;
 };
 
 }  // namespace fairfs

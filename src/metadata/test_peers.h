@@ -49,10 +49,12 @@ class FakeStorage {
         });
     address_ = dispatcher_.Listen(transport, address).value();
     executor.SchedulePeriodically(kHeartbeatInterval, [this, &executor, server_count] {
-      for (uint32_t index = 0; index < server_count; ++index) SendHeartbeat(executor, index);
+      for (uint32_t index = silent_server_count; index < server_count; ++index)
+        SendHeartbeat(executor, index);
     });
   }
 
+  uint32_t silent_server_count = 0;  // The first ones send no heartbeats.
   bool is_refusing = false;
   std::optional<DataEndReply> data_end_reply;  // For every object.
   std::vector<std::pair<GroupId, ObjectTruncation>> truncations;

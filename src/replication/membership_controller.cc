@@ -72,8 +72,10 @@ class MapPlanner {
     ClusterMapUpdate update{.pools = ListChangedPools()};
     if (HaveDisksChanged(settled_version)) settled_version = 0;
     bool is_map_settled = changed_disks_.empty();
+    std::erase_if(repair_times_,
+                  [&](const auto& entry) { return IsSettled(map_.groups[entry.first.value]); });
     for (const GroupInfo& group : map_.groups) {
-      if (settled_version != 0 && group.modified_version <= settled_version) continue;
+      if ((settled_version != 0 && group.modified_version <= settled_version) || IsQuiet(group)) continue;
       const bool is_settled = IsSettled(group);
       is_map_settled &= is_settled;
       std::optional<GroupInfo> changed = is_settled ? PlanSettledGroup(group) : PlanGroup(group);
@@ -88,6 +90,41 @@ class MapPlanner {
 
  private:
   enum class Survivor : uint8_t { kUnconfirmed, kDamaged, kIntact };
+
+  // What IsQuiet needs of a disk. Unlike the disks and their reports, these fit in the CPU's cache.
+  struct DiskSummary {
+    uint64_t incarnation = 0;
+    uint32_t domain_index = 0;
+    PoolId pool;
+    bool is_quiet = false;  // It is placeable, and reports neither damage nor a lack of space.
+  };
+
+  void SummarizeDisks() {
+    absl::flat_hash_map<std::string_view, uint32_t> domain_indexes;
+    for (const DiskInfo& disk : disks_) {
+      const DiskReport* report = monitor_.FindReport(disk);
+      summaries_.push_back(
+          {disk.incarnation,
+           domain_indexes.try_emplace(disk.failure_domain, domain_indexes.size()).first->second, disk.pool,
+           disk.IsPlaceable() &&
+               (report == nullptr || (report->damaged_groups.empty() && report->full_members.empty()))});
+    }
+  }
+
+  // A quick test, which implies that `group` is settled and that PlanSettledGroup would not change it.
+  bool IsQuiet(const GroupInfo& group) {
+    if (summaries_.empty()) SummarizeDisks();
+    const auto is_member_quiet = [&](const GroupMember& member) {
+      const DiskSummary& disk = summaries_[member.disk.value];
+      return member.is_synced && !member.is_leaving && disk.is_quiet &&
+             disk.incarnation == member.incarnation && disk.pool == group.pool;
+    };
+    return !group.is_merging && group.past_memberships.empty() && group.allowed_servers.empty() &&
+           group.members.size() == kReplicaCount && std::ranges::all_of(group.members, is_member_quiet) &&
+           summaries_[group.members[0].disk.value].domain_index !=
+               summaries_[group.members[1].disk.value].domain_index &&
+           !old_copies_.contains(group.id);
+  }
 
   RepairPlacement& GetPlacement() {
     if (!placement_) placement_.emplace(disks_, map_.groups, monitor_, GetCapacityPool(map_));
@@ -242,7 +279,6 @@ class MapPlanner {
   }
 
   std::optional<GroupInfo> PlanSettledGroup(const GroupInfo& group) {
-    repair_times_.erase(group.id);
     // As after a cancelled demotion, a restore, or a change of the pool names in the cluster file.
     if (const PoolId pool = GetDisk(group.members.front()).pool;
         pool != group.pool && pool == GetDisk(group.members.back()).pool) {
@@ -629,6 +665,7 @@ class MapPlanner {
   std::vector<DiskInfo> disks_;
   std::vector<PoolInfo> pools_;
   std::vector<bool> is_disk_used_;
+  std::vector<DiskSummary> summaries_;        // Built on demand, once `disks_` is final.
   std::map<GroupId, DiskId> old_copies_;      // On disks that have just returned.
   std::optional<RepairPlacement> placement_;  // Built on demand, once `disks_` is final.
   std::set<DiskId> changed_disks_;

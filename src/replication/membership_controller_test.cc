@@ -492,5 +492,28 @@ TEST_F(MembershipControllerTest, TwoCopiesInOneDomainDoNotReplaceAnOfflineCopy) 
   EXPECT_EQ(DescribeMembers(), "0 2 1?");
 }
 
+TEST_F(MembershipControllerTest, LargeClusterSpreadsARepairAndFindsItsFewDisksWithSpace) {
+  for (uint64_t index = 4; index < 400; ++index)
+    reports_.push_back({.uuid = 100 + index, .incarnation = 1, .capacity_bytes = kGiB, .free_bytes = kGiB});
+  RunFor(200ms);
+  const auto fail_disk = [&](uint32_t disk) {
+    ClusterMapUpdate changes;
+    const auto first_group = static_cast<uint32_t>(map_.groups.size());
+    for (uint32_t index = 0; index < 100; ++index)
+      changes.groups.push_back(
+          map_.BuildGroup(GroupId{first_group + index}, DiskId{10 + index}, DiskId{disk}));
+    map_.CommitChanges(changes);
+    silent_servers_.insert(disk);
+    RunFor(1600ms);
+    std::set<DiskId> targets;
+    for (const GroupInfo& group : std::span(map_.groups).subspan(first_group))
+      targets.insert(group.members.at(1).disk);
+    return targets;
+  };
+  EXPECT_EQ(fail_disk(2).size(), 100);
+  for (uint32_t index = 0; index < 398; ++index) reports_[index].free_bytes = kMiB;
+  EXPECT_EQ(fail_disk(3), (std::set{DiskId{398}, DiskId{399}}));
+}
+
 }  // namespace
 }  // namespace fairfs

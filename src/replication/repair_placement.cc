@@ -11,6 +11,8 @@ constexpr double kHeadroomFraction = 0.04;
 // rebalancer fills the successor afterwards.
 constexpr int64_t kMaxSuccessorWorkBytes = 8 * kGiB;
 constexpr int64_t kWorkBytesPerGroup = kMiB;  // Spreads empty groups too.
+// The failure of a server needs a choice for thousands of groups, so each compares only this many disks.
+constexpr size_t kMaxSuitableCount = 64;
 
 // The synced members from the time when the group last had two.
 std::span<const GroupMember> ListFormerCopies(const GroupInfo& group) {
@@ -45,7 +47,7 @@ RepairPlacement::RepairPlacement(std::span<const DiskInfo> disks, std::span<cons
 
 std::optional<DiskId> RepairPlacement::ChooseTarget(const GroupInfo& group,
                                                     const std::vector<GroupMember>& kept) {
-  const std::optional<Candidate> best = FindBestCandidate(group, kept, candidates_);
+  const std::optional<Candidate> best = SearchCluster(group, kept);
   // A drain waits for space, because filling the disk would make writes fail.
   if (!best || (best->fit == Fit::kNone && HasTwoFullCopies(disks_, group))) return std::nullopt;
   AddCopy(best->disk, best->missing_bytes);
@@ -55,7 +57,7 @@ std::optional<DiskId> RepairPlacement::ChooseTarget(const GroupInfo& group,
 std::optional<DiskId> RepairPlacement::ChooseAllowedTarget(const GroupInfo& group,
                                                            const std::vector<GroupMember>& kept) {
   if (group.is_pinned && group.allowed_servers.empty()) return std::nullopt;
-  const std::optional<Candidate> best = FindBestCandidate(group, kept, candidates_);
+  const std::optional<Candidate> best = SearchCluster(group, kept);
   if (!best || best->fit != Fit::kLeavesHeadroom || disks_[best->disk.value].pool != group.pool ||
       !group.IsServerAllowed(disks_[best->disk.value].server))
     return std::nullopt;
@@ -66,13 +68,7 @@ std::optional<DiskId> RepairPlacement::ChooseAllowedTarget(const GroupInfo& grou
 std::optional<DiskId> RepairPlacement::ChooseReturnedDisk(const GroupInfo& group,
                                                           const std::vector<GroupMember>& kept,
                                                           DiskId target) {
-  std::vector<DiskId> candidates;
-  for (const GroupMember& former : ListFormerCopies(group)) {
-    if (const auto entry = candidates_by_slot_.find(GetSlotKey(disks_[former.disk.value]));
-        entry != candidates_by_slot_.end())
-      candidates.push_back(entry->second);
-  }
-  const std::optional<Candidate> best = FindBestCandidate(group, kept, candidates);
+  const std::optional<Candidate> best = FindBestCandidate(group, kept, ListSuccessors(group));
   if (!best) return std::nullopt;
   const bool is_deferred = std::ranges::count(group.deferred_disks, target) != 0;
   if (!best->is_returned && !(is_deferred && best->is_successor && best->fit != Fit::kNone))
@@ -91,7 +87,7 @@ std::optional<DiskId> RepairPlacement::ChooseEmptierDisk(const GroupInfo& group,
   // Giving up a copy that is nearly complete costs more than the headroom is worth.
   if (spare_bytes >= (2 * missing_bytes > GetGroupBytes(group) ? min_spare_bytes : 0) || missing_bytes == 0)
     return std::nullopt;
-  const std::optional<Candidate> best = FindBestCandidate(group, kept, candidates_);
+  const std::optional<Candidate> best = SearchCluster(group, kept);
   if (!best || best->fit < (spare_bytes < 0 ? Fit::kTight : Fit::kLeavesHeadroom)) return std::nullopt;
   if (spare_bytes >= 0 && group.IsServerAllowed(disks_[target.value].server) &&
       !group.IsServerAllowed(disks_[best->disk.value].server)) {
@@ -147,14 +143,40 @@ int64_t RepairPlacement::GetMissingBytes(const GroupInfo& group, DiskId disk) co
   return std::max<int64_t>(GetGroupBytes(group) - stored_bytes, 0);
 }
 
+std::vector<DiskId> RepairPlacement::ListSuccessors(const GroupInfo& group) const {
+  std::vector<DiskId> candidates;
+  for (const GroupMember& former : ListFormerCopies(group)) {
+    if (const auto entry = candidates_by_slot_.find(GetSlotKey(disks_[former.disk.value]));
+        entry != candidates_by_slot_.end())
+      candidates.push_back(entry->second);
+  }
+  return candidates;
+}
+
+std::optional<RepairPlacement::Candidate> RepairPlacement::SearchCluster(
+    const GroupInfo& group, const std::vector<GroupMember>& kept) const {
+  if (candidates_.size() <= kMaxSuitableCount) return FindBestCandidate(group, kept, candidates_);
+  std::vector<DiskId> preferred = ListSuccessors(group);
+  for (const DiskId holder : ListHolders(group)) {
+    if (std::ranges::binary_search(candidates_, holder)) preferred.push_back(holder);
+  }
+  return FindBestCandidate(group, kept, preferred, candidates_);
+}
+
 std::optional<RepairPlacement::Candidate> RepairPlacement::FindBestCandidate(
-    const GroupInfo& group, const std::vector<GroupMember>& kept, std::span<const DiskId> candidates) const {
+    const GroupInfo& group, const std::vector<GroupMember>& kept, std::span<const DiskId> candidates,
+    std::span<const DiskId> others) const {
   const int64_t group_bytes = GetGroupBytes(group);
   const std::vector<DiskId> holders = ListHolders(group);
   std::optional<Candidate> best;
   std::tuple<bool, bool, bool, Fit, bool, bool, bool, int64_t, double> best_score;
-  for (const DiskId id : candidates) {
-    const DiskInfo& disk = disks_[id.value];
+  const size_t first_other = MixBits(group.id.value) >> 32;
+  size_t suitable_count = 0;
+  for (size_t index = 0; index < candidates.size() + others.size(); ++index) {
+    const bool is_other = index >= candidates.size();
+    if (is_other && suitable_count >= kMaxSuitableCount) break;
+    const DiskInfo& disk =
+        disks_[(is_other ? others[(first_other + index) % others.size()] : candidates[index]).value];
     const DiskState& state = states_[disk.id.value];
     Candidate candidate{.disk = disk.id, .missing_bytes = group_bytes};
     for (const GroupMember& former : ListFormerCopies(group)) {
@@ -175,6 +197,8 @@ std::optional<RepairPlacement::Candidate> RepairPlacement::FindBestCandidate(
       candidate.fit = spare_fraction >= kHeadroomFraction ? Fit::kLeavesHeadroom : Fit::kTight;
     candidate.is_returned &= candidate.fit != Fit::kNone;
     candidate.is_successor &= state.work_bytes < kMaxSuccessorWorkBytes;
+    suitable_count += candidate.fit == Fit::kLeavesHeadroom && disk.pool == group.pool && !disk.is_slow &&
+                      group.IsServerAllowed(disk.server);
     // The busiest disk sets the duration of a repair, so the work counts before the space.
     const std::tuple score(
         candidate.is_returned, candidate.fit != Fit::kNone && group.IsServerAllowed(disk.server),

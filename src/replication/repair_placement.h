@@ -52,8 +52,14 @@ class RepairPlacement {
   std::optional<DiskId> FindSource(const GroupInfo& group) const;
   int64_t GetGroupBytes(const GroupInfo& group) const;
   int64_t GetMissingBytes(const GroupInfo& group, DiskId disk) const;
+  // Returns the candidates that are in the slots of the group's former copies.
+  std::vector<DiskId> ListSuccessors(const GroupInfo& group) const;
+  // Examines all of `candidates`, and then `others` until enough are suitable. Those start at a position that
+  // differs among groups.
   std::optional<Candidate> FindBestCandidate(const GroupInfo& group, const std::vector<GroupMember>& kept,
-                                             std::span<const DiskId> candidates) const;
+                                             std::span<const DiskId> candidates,
+                                             std::span<const DiskId> others = {}) const;
+  std::optional<Candidate> SearchCluster(const GroupInfo& group, const std::vector<GroupMember>& kept) const;
   void AddCopy(DiskId disk, int64_t missing_bytes, int64_t sign = 1);
 
   const std::span<const DiskInfo> disks_;

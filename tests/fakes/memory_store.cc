@@ -24,6 +24,33 @@ class MemorySnapshot final : public StoreSnapshot {
   const MemoryStoreImage entries_;
 };
 
+// Has one file for each table, which is a change set.
+class MemoryExport final : public StoreExport {
+ public:
+  MemoryExport(Executor& executor, const MemoryStoreImage& entries) : executor_(executor) {
+    for (const auto& [key, value] : entries) {
+      if (files_.empty() || files_.back().name != key.substr(0, 1)) {
+        files_.push_back({key.substr(0, 1)});
+        contents_.emplace_back();
+      }
+      AppendChange(key, value, contents_.back());
+      files_.back().size = contents_.back().size();
+    }
+  }
+
+  const std::vector<StoreFile>& files() const override { return files_; }
+
+  void ReadFile(size_t file_index, uint64_t offset, size_t length, Callback<std::string> done) override {
+    executor_.Post([data = contents_.at(file_index).substr(offset, length),
+                    done = std::move(done)]() mutable { done(std::move(data)); });
+  }
+
+ private:
+  Executor& executor_;
+  std::vector<StoreFile> files_;
+  std::vector<std::string> contents_;
+};
+
 }  // namespace
 
 Result<std::optional<std::string>> MemoryStore::Get(std::string_view key) {
@@ -82,6 +109,45 @@ void MemoryStore::Clear(Callback<void> done) {
 void MemoryStore::Flush(Callback<void> done) {
   executor_.Post([this, done = std::move(done)]() mutable {
     image_ = entries_;
+    done({});
+  });
+}
+
+void MemoryStore::ExportFiles(Callback<std::shared_ptr<StoreExport>> done) {
+  executor_.Post([this, done = std::move(done)]() mutable {
+    done(std::shared_ptr<StoreExport>(std::make_shared<MemoryExport>(executor_, image_)));
+  });
+}
+
+void MemoryStore::DiscardImport(Callback<void> done) {
+  imported_files_.clear();
+  executor_.Post([done = std::move(done)]() mutable { done({}); });
+}
+
+void MemoryStore::AppendToImport(std::string file_name, std::string data, Callback<void> done) {
+  imported_files_[file_name] += data;
+  executor_.Post([done = std::move(done)]() mutable { done({}); });
+}
+
+void MemoryStore::VerifyImport(std::string key, Callback<std::string> done) {
+  executor_.Post([this, key = std::move(key), done = std::move(done)]() mutable {
+    verified_entries_.clear();
+    for (const auto& [name, contents] : imported_files_) {
+      const Result<std::vector<Change>> parsed = ParseChanges(contents);
+      if (!parsed) return done(ForwardError(parsed));
+      for (const Change& change : *parsed) verified_entries_.emplace(change.key, change.value.value_or(""));
+    }
+    const auto entry = verified_entries_.find(key);
+    if (entry == verified_entries_.end())
+      return done(MakeError(ErrorCode::kCorrupt, "key '{}' is missing", key));
+    done(entry->second);
+  });
+}
+
+void MemoryStore::CommitImport(Callback<void> done) {
+  executor_.Post([this, done = std::move(done)]() mutable {
+    image_ = entries_ = std::exchange(verified_entries_, {});
+    imported_files_.clear();
     done({});
   });
 }

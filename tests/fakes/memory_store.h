@@ -24,6 +24,11 @@ class MemoryStore final : public KeyValueStore {
   void Write(std::string changes, Callback<void> done) override;
   void Clear(Callback<void> done) override;
   void Flush(Callback<void> done) override;
+  void ExportFiles(Callback<std::shared_ptr<StoreExport>> done) override;
+  void DiscardImport(Callback<void> done) override;
+  void AppendToImport(std::string file_name, std::string data, Callback<void> done) override;
+  void VerifyImport(std::string key, Callback<std::string> done) override;
+  void CommitImport(Callback<void> done) override;
 
   // By default, one Load in 16 takes as long as several commits.
   void DisableSlowLoads() { has_slow_loads_ = false; }
@@ -35,6 +40,8 @@ class MemoryStore final : public KeyValueStore {
   Executor& executor_;
   MemoryStoreImage& image_;
   MemoryStoreImage entries_;
+  std::map<std::string, std::string> imported_files_;
+  MemoryStoreImage verified_entries_;
   bool has_slow_loads_ = true;
 };
 
