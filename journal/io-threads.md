@@ -52,11 +52,11 @@ The simulator's transport runs the same hooks inline. The contract stays as it w
 
 | Requests | Before | With the threads |
 | --- | --- | --- |
-| Writes of 1 MiB | 1,017 and 1,117 | 4,147 and 4,659 |
+| Writes of 1 MiB | 1,017 and 1,117 | 4,076 to 4,659 (four runs) |
 | Writes of 64 KiB | 1,115 | 1,863 |
 | Reads of 1 MiB | 1,001 | 7,562 and 8,376 |
 | Reads of 64 KiB | not comparable | 4,787 |
-| Reads of 4 MiB | 873 | 3,839 |
+| Reads of 4 MiB | 873 | 3,839, and 8,056 without joining the chunks |
 
 - **A write keeps the buffer that it was read into.** The kernel wants room for 32 MiB, so smaller writes were copied, which took 9% of the thread.
   `readv` now fills a buffer of the last write's size first.
@@ -77,6 +77,44 @@ the lowest, which means that the range must be empty. A write past the data that
 | After | 105 | 114 | 147 |
 
 Overwrites keep the round trip. A version in each write's reply could remove it for a lone writer, but several writers of one range would then send their payloads twice.
+
+## The main job through a mount
+
+A quarter of `main-job` (500 ranks, one mount, 16 disks) got 615 MiB/s before, with the mount's thread saturated. With the threads it got 737, 737 and 732,
+against 769 through the library. One more run got 454, with a stall of 4 s whose cause is unknown. The loss of 9.8% that [page leases](page-leases.md) brought was not
+traced: the profile shows a saturated thread, but their only visible cost was a linear search of the running writes (1.3%), which is gone.
+
+## MPI programs on flash
+
+One run of `tools/mpi_benchmark.py --flash --fields 4` at normal scheduling on the busy machine. All rows miss their targets, and none was profiled.
+
+| Row | Write, MiB/s | Of tmpfs | Restart, MiB/s | Of tmpfs |
+| --- | --- | --- | --- | --- |
+| `mpi-io-1` | 396 | 36% | 498 | 41% |
+| `mpi-io-8` | 369 | 54% | 581 | 28% |
+| `pnetcdf-8` | 346 | 47% | 431 | 22% |
+| `hdf5-8` | 399 | 58% | 544 | 31% |
+| `pieces` | 160 | 16% | 690 | 4% |
+| `rows` | 55 | 5% | | |
+
+## Fewer wake-ups: no measurable gain
+
+`experiments/deferred-wake-ups.patch` has the options. The load is `lab-burst`'s checkpoint alone for 4 s, with smaller disks and files, on an otherwise idle 32-core AMD EPYC
+virtual machine. Its cores waited 144 to 216 s for the host in each round of 110 s, which hides any difference.
+
+| Option | MiB/s in three rounds | CPU s for each GiB |
+| --- | --- | --- |
+| None (kept) | 858, 3,070, 3,040 | 7.6 to 11.6 |
+| Wake other loops at the end of the turn | 1,530, 2,329, 1,256 | 8.4 to 10.6 |
+| Poll for 50 us after work | 2,368, 2,497, 2,403 | 8.3 to 8.6 |
+| Poll for 200 us | 2,872, 3,305, 2,031 | 8.0 to 9.3 |
+| Both, with 50 us | 3,122, 2,564, 2,055 | 7.8 to 8.8 |
+| Poll for 100 us, and add threads at 88% load | 2,898, 2,751, 2,984 | 7.8 to 7.9 |
+| None, through four mounts | 1,839, 1,394, 1,964 | 11.3 to 12.4 |
+| Poll for 100 us, through four mounts | 1,434, 1,654, 1,021 | 12.0 to 13.2 |
+| The relay | 3,775, 7,966, 6,677 | 2.2 to 2.7 |
+
+On the Intel machine one run with no option gave 6,169 MiB/s and 4.51 s for each GiB, beside a relay of 10,736 MiB/s and 1.74 s.
 
 ## What failed or was left
 
