@@ -7,6 +7,7 @@ the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each
 
 - [Global fairness: what is taken from dmClock and what is changed](dmclock.md)
 - [One tag rule](one-tag-rule.md)
+- [Late timers in the counter exchange](late-counter-rounds.md)
 - [Shares and the 2 s bound together](pacing.md)
 - [Why mixes missed their shares](pacing-light-jobs.md)
 - [The checkpoint among other jobs: anticipation and placement margin](anticipation.md)

@@ -11,6 +11,9 @@ constexpr size_t kRadix = 4;
 // synchronized clocks a sum is complete within its round. With unsynchronized clocks it is up to a period
 // older per level.
 constexpr Duration kLevelStep = 10ms;
+// A sum that lacks a reply of this round holds the previous one, which counts one round twice and omits
+// another. So a step waits up to this long for the replies to pulls that a late timer has delayed.
+constexpr Duration kMaxReplyWait = kLevelStep / 2;
 constexpr Duration kCallTimeout = 300ms;
 constexpr Duration kSiblingTimeout = 1s;
 // Beyond this count, a reply keeps the jobs with the most service.
@@ -52,9 +55,15 @@ CounterExchange::CounterExchange(Executor& executor, Transport& transport, Dispa
     : executor_(executor), transport_(transport), map_(map), options_(options) {
   dispatcher.Register<GetJobUsageRequest>(
       [this](const Peer&, GetJobUsageRequest request, Callback<GetJobUsageReply> done) {
-        GetJobUsageReply reply{SumLevelsBelow(request.level)};
-        for (UsageList& usage : reply.usage) usage = TruncateUsage(std::move(usage));
-        done(std::move(reply));
+        if (executor_.GetTime() >= next_round_time_) {  // The round's timer is late.
+          executor_.CancelTimer(round_timer_);
+          StartRound();
+        }
+        WaitForLevels(request.level, [this, level = request.level, done = std::move(done)]() mutable {
+          GetJobUsageReply reply{SumLevelsBelow(level)};
+          for (UsageList& usage : reply.usage) usage = TruncateUsage(std::move(usage));
+          done(std::move(reply));
+        });
       });
   ScheduleRound();
 }
@@ -85,10 +94,8 @@ CounterExchange::Pool& CounterExchange::GetPool(PoolId id) {
 void CounterExchange::ScheduleRound() {
   Duration delay = kRoundTime - executor_.GetWallTime().time_since_epoch() % kRoundTime;
   if (delay < kLevelStep) delay += kRoundTime;
-  executor_.ScheduleAfter(delay, [this] {
-    StartRound();
-    ScheduleRound();
-  });
+  next_round_time_ = executor_.GetTime() + delay;
+  round_timer_ = executor_.ScheduleAt(next_round_time_, [this] { StartRound(); });
 }
 
 void CounterExchange::StartRound() {
@@ -99,10 +106,13 @@ void CounterExchange::StartRound() {
     UsageList& usage = local_usage_[queue->pool().value];
     usage = MergeUsage(usage, queue->CloseRound());
   }
+  pulled_level_count_ = 0;
   for (uint32_t level = 0; level < levels_.size(); ++level) {
-    executor_.ScheduleAfter((level + 1) * kLevelStep, [this, level] { PullLevel(level); });
+    executor_.ScheduleAfter((level + 1) * kLevelStep, [this, level] { PullLevels(level + 1); });
   }
-  executor_.ScheduleAfter(static_cast<int>(levels_.size() + 1) * kLevelStep, [this] { PublishUsage(); });
+  executor_.ScheduleAfter(static_cast<int>(levels_.size() + 1) * kLevelStep,
+                          [this] { WaitForLevels(levels_.size(), [this] { PublishUsage(); }); });
+  ScheduleRound();
 }
 
 void CounterExchange::UpdateTopology() {
@@ -134,21 +144,57 @@ void CounterExchange::UpdateTopology() {
   }
 }
 
+void CounterExchange::PullLevels(size_t level_count) {
+  while (pulled_level_count_ < std::min(level_count, levels_.size())) PullLevel(pulled_level_count_++);
+}
+
+bool CounterExchange::HasPendingPulls(size_t level_count) const {
+  const auto is_pending = [](const Sibling& sibling) {
+    return sibling.pending_call_count != 0 && !sibling.has_failed;
+  };
+  for (size_t level = 0; level < std::min(level_count, levels_.size()); ++level) {
+    if (std::ranges::any_of(levels_[level], is_pending)) return true;
+  }
+  return false;
+}
+
+void CounterExchange::WaitForLevels(size_t level_count, Task task) {
+  PullLevels(level_count);
+  if (!HasPendingPulls(level_count)) return task();
+  const uint64_t id = next_waiter_id_++;
+  const TimerId timer = executor_.ScheduleAfter(kMaxReplyWait, [this, id] { RunWaiter(id); });
+  waiters_.emplace(id, Waiter{level_count, std::move(task), timer});
+}
+
+void CounterExchange::RunWaiter(uint64_t id) {
+  auto node = waiters_.extract(id);
+  if (!node) return;
+  executor_.CancelTimer(node.mapped().timer);
+  node.mapped().task();
+}
+
 void CounterExchange::PullLevel(uint32_t level) {
-  if (level >= levels_.size()) return;
   for (size_t index = 0; index < levels_[level].size(); ++index) {
     const size_t peer_index = levels_[level][index].peer_index;
     auto handle_reply = [this, level, index, peer_index,
                          version = topology_version_](Result<GetJobUsageReply> reply) {
       if (version != topology_version_) return;
       Sibling& sibling = levels_[level][index];
-      if (reply && std::ranges::all_of(reply->usage, IsValidUsage)) {
+      --sibling.pending_call_count;
+      sibling.has_failed = !reply || !std::ranges::all_of(reply->usage, IsValidUsage);
+      if (!sibling.has_failed) {
         sibling.usage = std::move(reply->usage);
         sibling.reply_time = executor_.GetTime();
       } else if (sibling.peer_index == peer_index) {
         sibling.peer_index = sibling.begin + executor_.GenerateRandom() % (sibling.end - sibling.begin);
       }
+      std::vector<uint64_t> ready_ids;
+      for (const auto& [id, waiter] : waiters_) {
+        if (!HasPendingPulls(waiter.level_count)) ready_ids.push_back(id);
+      }
+      for (const uint64_t id : ready_ids) RunWaiter(id);
     };
+    ++levels_[level][index].pending_call_count;
     SendRequest(transport_, shards_[peer_index], GetJobUsageRequest{level}, kCallTimeout,
                 std::move(handle_reply));
   }

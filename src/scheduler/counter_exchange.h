@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "protocol/cluster_map.h"
 #include "protocol/statistics_messages.h"
@@ -50,6 +51,15 @@ class CounterExchange {
     size_t peer_index = 0;  // The member to ask.
     PoolUsageLists usage;
     TimePoint reply_time;
+    uint32_t pending_call_count = 0;
+    bool has_failed = false;  // In its last call. Nothing waits for such a sibling.
+  };
+
+  // Runs `task` when this round's pulls of the first `level_count` levels have ended.
+  struct Waiter {
+    size_t level_count = 0;
+    Task task;
+    TimerId timer;
   };
 
   struct Pool {
@@ -63,7 +73,13 @@ class CounterExchange {
   void ScheduleRound();
   void StartRound();
   void UpdateTopology();
+  // Sends the pulls of the first `level_count` levels that this round has not sent yet.
+  void PullLevels(size_t level_count);
   void PullLevel(uint32_t level);
+  bool HasPendingPulls(size_t level_count) const;
+  // Runs `task` when the first `level_count` levels have this round's sums, or after a timeout.
+  void WaitForLevels(size_t level_count, Task task);
+  void RunWaiter(uint64_t id);
   PoolUsageLists SumLevelsBelow(size_t level) const;
   void PublishUsage();
 
@@ -80,6 +96,11 @@ class CounterExchange {
   uint64_t topology_version_ = 0;
   std::vector<std::vector<Sibling>> levels_;
   PoolUsageLists local_usage_;
+  TimerId round_timer_;
+  TimePoint next_round_time_;
+  size_t pulled_level_count_ = 0;  // In this round.
+  std::map<uint64_t, Waiter> waiters_;
+  uint64_t next_waiter_id_ = 0;
 };
 
 }  // namespace fairfs
