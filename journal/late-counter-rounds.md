@@ -27,4 +27,4 @@ The longest latency in 30 s of `SequentialWriterAtItsLimitHasBoundedLatency`'s s
 | --- | --- |
 | `ReaderWithOneSecondOfItsLimitInFlightHasBoundedLatency` | Seeds 1 to 3 reach 2.19 to 2.46 s before the change, and 2.20 to 2.31 s after it. |
 | `RestartKeepsTheBoundWhenAHeavyWriterArrives` | Seeds 1 to 3 reach 2.37, 2.14 and 1.87 s before the change, without late timers. Seed 1 passes 2 s two seconds after the writer arrives. |
-| `PlacementSteersWideWriterAroundNarrowWriter` | All moves start by 2.4 s, and no later segment that was reviewed uses the narrow job's disks. The rate falls to 43-74% from 7.1 to 7.8 s. Each disk has then written about 900 MiB, so the suspect is the first checkpoint, on all disks at once. This is not confirmed. |
+| `PlacementSteersWideWriterAroundNarrowWriter` | All moves start by 2.4 s, and no later segment that was reviewed uses the narrow job's disks. The rate falls to 43-74% from 7.1 to 7.8 s. Checkpoints are not the cause: with three quarters of their interval, the dip stays in the same second. It begins about 5 s after the narrow job arrives. |
