@@ -13,3 +13,4 @@
   But on an overloaded machine a model tester got stalls of 40 to 77 s, and new signals, beside `ftruncate`; probably an expiry waited for the discarded replies.
 - **Narrowed by [page leases](../page-leases.md).** The size of a mapped file is lowered only under the page lease, and it does not grow until the probes have returned. The partition script then had
   no signal in one run. A read still fails if a probe waits for it while the leases expire and the file grows; `tests/mount_model` has shown that beside a pause, and so allows one failed read in a run with lease expiries.
+- **It needs no truncation and no fault.** `test_load_from_growing_file_gives_sigbus.py` had 0, 4 and 1 signals in three runs, the last two on shared cores. Each followed a stall of 1.5 to 4.7 s.

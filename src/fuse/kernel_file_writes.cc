@@ -3,6 +3,18 @@
 #include "fuse/process_inspector.h"
 
 namespace fairfs {
+namespace {
+
+// After the reply to a fallocate or a truncation, Linux 7.3 clears the cached bytes from its old size to the
+// new one, at any later time. They may be another client's data by then, and a write-back would store the
+// zeros. That range is empty if the kernel has the new size before the reply. `done` must own `size`.
+void RaiseSizeBeforeReply(KernelSize& size, uint64_t end, Task done) {
+  if (size.state() != SizeState::kExact || size.Reaches(std::min(end, size.size()))) return done();
+  size.Apply(
+      [&size, end, done = std::move(done)]() mutable { RaiseSizeBeforeReply(size, end, std::move(done)); });
+}
+
+}  // namespace
 
 void KernelFile::BeginWrite(uint32_t thread_id, uint64_t offset, uint64_t length, bool is_append,
                             absl::AnyInvocable<void(Write)> start) {
@@ -58,6 +70,16 @@ void KernelFile::EndWrite(const Write& write, std::optional<ByteRange> written, 
       // After an expiry the kernel keeps an old size until the agent has made it unbounded.
       if (!leases_.IsValid() && end < kUnboundedSize && (end > size() || IsKernelEnd(write.offset)))
         size_.RetireSize(end);
+      if (write.offset == write.end && size_.state() == SizeState::kExact) {  // A fallocate.
+        if (is_current && end > size()) size_.SetExact(end);
+        ScheduleProgress();
+        return RaiseSizeBeforeReply(
+            size_, end, [this, self, write, send_reply = std::move(send_reply)]() mutable {
+              size_.RecordWriteReply(write.thread_id, write.end, /*is_current=*/false);
+              send_reply();
+              ScheduleProgress();
+            });
+      }
       size_.RecordWriteReply(write.thread_id, end, is_current);
     }
     send_reply();
@@ -93,6 +115,9 @@ void KernelFile::RecordTruncation(uint64_t size) {
 
 // A step cannot supply the size, because the kernel holds back the write-backs that a drop of pages needs.
 void KernelFile::EndTruncation(bool is_overtaken, uint64_t size, const CallOptions& options, Task done) {
+  done = [this, self = shared_from_this(), done = std::move(done)]() mutable {
+    RaiseSizeBeforeReply(size_, UINT64_MAX, [self, done = std::move(done)]() mutable { done(); });
+  };
   is_overtaken = is_overtaken && size_.state() == SizeState::kExact && !handles_.empty();
   RecordTruncation(is_overtaken ? size_.size() : size);
   if (!is_overtaken) return done();

@@ -1,9 +1,14 @@
 """Shared mappings on several mounts act as one memory."""
 import mmap
 import os
+import queue
+import signal
 import sqlite3
 import struct
+import threading
 from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
 
 from mount_support import pause_processes, start_python
 from test_mount_data_races import find_mount_process
@@ -47,3 +52,61 @@ def test_writable_mapping_waits_for_paused_writer(mounts):
                 page_read = pool.submit(os.sendfile, copy.fileno(), file.fileno(), 0, 100)
                 assert not wait([page_read], timeout=4).done  # The writer's leases have expired by then.
             assert os.pread(copy.fileno(), page_read.result(60), 0) == b"new"
+
+
+@pytest.mark.parametrize("method", ["fallocate", "ftruncate", "pwrite"])
+def test_extension_beside_stores_keeps_writes_of_other_mount(mounts, method):
+    """After an extension, Linux 7.3 clears the cached bytes past its old size (LOSS320)."""
+    slot_count = 200
+    path = mounts[0] / "f"
+    path.write_bytes(bytes(8))
+    is_done = threading.Event()
+    # Keeps a read of the only page pending, and then makes that page dirty.
+    mapper = start_python("""
+        import mmap
+        file = open(sys.argv[1], "r+b")
+        mapping = mmap.mmap(file.fileno(), 8)
+        while True:
+            mapping[0] = (mapping[0] + 1) % 256""", path)
+
+    def fill_slots(descriptor):
+        for offset in range(8, 8 + 16 * slot_count, 16):
+            while os.fstat(descriptor).st_size <= offset and not is_done.is_set():
+                os.pwrite(descriptor, b"x", 1)
+            os.pwrite(descriptor, b"x" * 8, offset)
+            written_offsets.put(offset)
+
+    written_offsets = queue.Queue()
+    with open(path, "r+b", 0) as file, open(mounts[1] / "f", "r+b", 0) as other, ThreadPoolExecutor() as pool:
+        try:
+            writer = pool.submit(fill_slots, other.fileno())
+            for size in range(24, 24 + 16 * slot_count, 16):
+                if method == "fallocate":
+                    os.posix_fallocate(file.fileno(), 0, size)
+                elif method == "ftruncate":
+                    file.truncate(size)
+                else:
+                    os.pwrite(file.fileno(), b"\0", size - 1)
+                written_offsets.get(timeout=60)
+            writer.result()
+        finally:
+            is_done.set()
+            mapper.kill()
+    assert mapper.wait() == -signal.SIGKILL
+    assert (mounts[1] / "f").read_bytes()[8:] == (b"x" * 8 + bytes(8)) * slot_count
+
+
+@pytest.mark.parametrize("method", [
+    "fallocate",
+    pytest.param("ftruncate", marks=pytest.mark.xfail(reason="WRONG321: the kernel keeps the last page"))])
+def test_extension_hides_store_past_old_size(mounts, method):
+    (mounts[0] / "f").write_bytes(bytes(4096))
+    with open(mounts[0] / "f", "r+b", 0) as file, mmap.mmap(file.fileno(), 4096) as mapping:
+        file.truncate(8)
+        mapping[100] = 1
+        if method == "fallocate":
+            os.posix_fallocate(file.fileno(), 0, 200)
+        else:
+            file.truncate(200)
+        assert mapping[100] == 0
+    assert (mounts[1] / "f").read_bytes() == bytes(200)
