@@ -28,6 +28,12 @@ class RecallTest : public testing::Test {
     Write(StartMount("creator", /*is_writable=*/true), 0, std::string(kPageCount * getpagesize(), 'x'));
   }
 
+  // A recall in progress owns its file, so a mount that is destroyed during one would leak both.
+  void TearDown() override {
+    are_writers_stopped_ = true;
+    if (!writers_.empty()) RunFor(20s);
+  }
+
   TimePoint GetTime() { return cluster_.scheduler().GetTime(); }
   void RunFor(Duration duration) { cluster_.scheduler().RunFor(duration); }
   bool RunUntil(const std::function<bool()>& condition, Duration timeout = 60s) {
@@ -157,9 +163,6 @@ TEST_F(RecallTest, AlternatingSlowWritersDoNotStarveExclusivePageRead) {
   const auto page = StartLoad(mapper);
   EXPECT_FALSE(RunUntil([&] { return !page->empty(); }, 1s));
   EXPECT_TRUE(RunUntil([&] { return !page->empty(); }, 30s));
-  // A recall in progress owns its file, so a mount that is killed during one would leak both.
-  are_writers_stopped_ = true;
-  RunFor(20s);
 }
 
 TEST_F(RecallTest, MappingAndWriterEachRunManyOperationsInOneTurn) {
