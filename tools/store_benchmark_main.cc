@@ -243,7 +243,7 @@ void MeasureAppends(const Settings& settings) {
     record.object.segment = record.pieces[0].extent.offset / settings.object_size;
     record.requests = {{{ClientId{MixBits(sequence) % settings.client_count}, sequence, sequence}}};
     CheckResult(sequence % 32 == 0 ? harness.Append(record, write.payload)
-                                   : harness.StartAppend(std::move(record), write.payload, CheckResult));
+                                   : harness.StartAppend(record, write.payload, CheckResult));
   }
   fmt::print("{:.0f} records for each second of CPU time\n",
              kRecordCount / (GetCpuSeconds() - start_cpu_seconds));
