@@ -19,6 +19,8 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror=unused
                     -fno-omit-frame-pointer $<$<COMPILE_LANGUAGE:CXX>:-fno-semantic-interposition>)
 # GCC 12 reports the inactive member of tl::expected as uninitialized.
 add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
+# GCC 12.2 can keep a vector's pointers in a register across a suspension of a coroutine (journal/chunk-repair.md).
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-fno-tree-slp-vectorize>)
 if(FAIRFS_SANITIZE)
   add_compile_options(-fsanitize=${FAIRFS_SANITIZE} -fno-sanitize-recover=all)
   add_compile_definitions(FAIRFS_SANITIZED)
