@@ -12,6 +12,7 @@ License: See /usr/share/doc/fairfs
 AutoReqProv: no
 Requires: glibc >= 2.28, fuse3
 Recommends: munge
+Suggests: expected-devel
 
 %description
 The client of fairfs, a parallel file system with weighted fair sharing.
