@@ -1,6 +1,8 @@
 fairfs_add_component(simulation DEPENDS fairfs_history fairfs_client fairfs_fakes fairfs_storage_server
   TEST_DEPENDS fairfs_erasure TEST_SHARD_COUNT 12)
-target_include_directories(simulation_test PRIVATE ${PROJECT_SOURCE_DIR}/tools)
+if(TARGET simulation_test)
+  target_include_directories(simulation_test PRIVATE ${PROJECT_SOURCE_DIR}/tools)
+endif()
 
 find_package(CLI11 REQUIRED)
 add_executable(fairfs_simulate simulate_main.cc)

@@ -27,7 +27,6 @@ TEST_F(RandomRunTest, FindsPlantedBugs) {
        {PlantedBug::kAcknowledgeBeforeFlush, PlantedBug::kAcknowledgeOneCopy, PlantedBug::kApplyRetryTwice}) {
     std::atomic<uint64_t> next_seed = 1;
     std::atomic<bool> is_found = false;
-    // Under ThreadSanitizer, one thread would need most of the test's timeout.
     std::array<std::thread, 4> threads;
     for (std::thread& thread : threads) {
       thread = std::thread([&] {
