@@ -1,5 +1,7 @@
 #include "admin/damage_finder.h"
 
+#include <thread>
+
 #include "admin/group_contents.h"
 #include "admin/health.h"
 #include "erasure/set_health.h"
@@ -12,22 +14,34 @@ namespace {
 constexpr Duration kConnectTimeout = 15s;
 constexpr Duration kInspectionTimeout = 30s;
 constexpr Duration kRepairTimeout = 10min;
+constexpr Duration kRetryTimeout = 30s;  // Longer than the leader takes to mark a dead server as down.
 
 }  // namespace
 
+// A map may show a dead server as up, so a failed inspection is repeated with a new map.
 Result<DamageFinder> DamageFinder::Create(AdminClient& client) {
-  Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{}, kConnectTimeout);
-  FAIRFS_RETURN_IF_ERROR(status);
-  DamageFinder finder(client, std::move(status->map));
-  for (const GroupInfo& group : finder.map_.groups) {
-    if (GetGroupState(finder.map_, group) == GroupState::kUnavailable) {
-      finder.unavailable_groups_.insert(group.id);
+  for (TimePoint deadline = TimePoint::max();; std::this_thread::sleep_for(kHeartbeatInterval)) {
+    Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{}, kConnectTimeout);
+    FAIRFS_RETURN_IF_ERROR(status);
+    DamageFinder finder(client, std::move(status->map));
+    Result<void> result = finder.InspectGroups();
+    if (result) result = finder.FindLostChunks(status->stripes.lossy_members);
+    if (result) return finder;
+    const TimePoint now = std::chrono::steady_clock::now();
+    if (ClassifyError(result.error().code) == ErrorClass::kPermanent || now >= deadline) return ForwardError(result);
+    deadline = std::min(deadline, now + kRetryTimeout);
+  }
+}
+
+Result<void> DamageFinder::InspectGroups() {
+  for (const GroupInfo& group : map_.groups) {
+    if (GetGroupState(map_, group) == GroupState::kUnavailable) {
+      unavailable_groups_.insert(group.id);
     } else {
-      FAIRFS_RETURN_IF_ERROR(finder.FindDamagedObjects(group));
+      FAIRFS_RETURN_IF_ERROR(FindDamagedObjects(group));
     }
   }
-  FAIRFS_RETURN_IF_ERROR(finder.FindLostChunks(status->stripes.lossy_members));
-  return finder;
+  return {};
 }
 
 // An object is damaged only if each of its full copies that is online is.
@@ -55,6 +69,7 @@ Result<void> DamageFinder::FindLostChunks(const std::vector<MemberId>& members) 
     const CodeSet* set = FindCodeSet(map_, id.set);
     if (set == nullptr) continue;
     const DiskId disk = set->members.at(id.index).disk;
+    if (!map_.disks[disk.value].is_up) continue;  // HasUndecodableStripe counts all its chunks as missing.
     calls.emplace_back(map_.disks[disk.value].address, RepairMemberRequest{disk, id});
   }
   for (const Result<RepairMemberReply>& reply : client_.CallShards(calls, kRepairTimeout)) {

@@ -20,6 +20,7 @@ class DamageFinder {
  private:
   DamageFinder(AdminClient& client, ClusterMap map) : client_(client), map_(std::move(map)) {}
 
+  Result<void> InspectGroups();
   Result<void> FindDamagedObjects(const GroupInfo& group);
   Result<void> FindLostChunks(const std::vector<MemberId>& members);
   bool UsesUnavailableGroup(const SegmentLayout& layout, ByteRange range) const;

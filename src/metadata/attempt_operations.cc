@@ -1,6 +1,8 @@
 // The requests that begin and commit an attempt. journal/migration-protocol.md explains each check.
 #include <unistd.h>
 
+#include <set>
+
 #include "metadata/migration_table.h"
 #include "metadata/operations.h"
 #include "metadata/paths.h"
@@ -91,6 +93,18 @@ void AddMissingObjects(AttemptRecord& attempt, const SegmentLayout& layout) {
     if (position == attempt.objects.end() || position->group != group)
       attempt.objects.insert(position, {group});
   }
+}
+
+// True if the leader is about to choose the code of `pool`. The narrowest code needs two failure domains.
+bool IsDefaultCodePending(Operation& operation, PoolId pool) {
+  const ClusterMap& map = operation.cluster.map();
+  const PoolInfo* info = map.FindPool(pool);
+  if (info == nullptr || info->code_table || !LoadCounters(operation.transaction).uses_default_codes) return false;
+  std::set<std::string_view> domains;
+  for (const DiskInfo& disk : map.disks) {
+    if (disk.pool == pool && disk.is_up && disk.mode == DiskMode::kActive) domains.insert(disk.failure_domain);
+  }
+  return domains.size() >= 2;
 }
 
 }  // namespace
@@ -192,7 +206,10 @@ Result<MigratableSegments> Execute(Operation& operation, const ListMigratableSeg
   const Result<Inode> inode = LoadReachableInode(operation, request.file);
   FAIRFS_RETURN_IF_ERROR(inode);
   FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), *inode, R_OK));
-  FAIRFS_RETURN_IF_ERROR(ChooseCodeTable(operation.cluster.map(), *inode));
+  const ClusterMap& map = operation.cluster.map();
+  if (const PoolId pool = GetCapacityPool(map, inode->pools); IsDefaultCodePending(operation, pool))
+    return MakeError(ErrorCode::kWouldBlock, "pool '{}' has no default erasure code yet", GetPoolName(map, pool));
+  FAIRFS_RETURN_IF_ERROR(ChooseCodeTable(map, *inode));
   FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
   MigratableSegments reply{.capability = BuildCapability(operation, {request.file, /*is_readable=*/true})};
   for (const SegmentLayout& layout :

@@ -29,10 +29,17 @@ FileMigrator::FileMigrator(Executor& executor, Transport& transport, ClientCore&
 Coroutine FileMigrator::MigrateFile(FileId file, Callback<void> done) {
   ListMigratableSegmentsRequest request{caller_, file};
   const CallOptions options{timeout_};
+  const TimePoint start_time = executor_.GetTime();
   MigratableSegments segments;
-  while (true) {
+  for (uint32_t failure_count = 0;;) {
     Result<MigratableSegments> page = co_await AwaitCallback<MigratableSegments>(
         [&](auto resume) { client_.CallMetadata(request, options, std::move(resume)); });
+    // The leader is about to choose the code of a new pool.
+    if (!page && page.error().code == ErrorCode::kWouldBlock && executor_.GetTime() - start_time < timeout_) {
+      const Duration delay = ComputeBackoff(executor_, failure_count++, kFirstRetryDelay, kMaxRetryDelay);
+      co_await AwaitTask([&](Task resume) { executor_.ScheduleAfter(delay, std::move(resume)); });
+      continue;
+    }
     if (!page)
       co_return done(page.error().code == ErrorCode::kStaleHandle ? Result<void>() : ForwardError(page));
     segments.capability = page->capability;

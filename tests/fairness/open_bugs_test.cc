@@ -110,6 +110,11 @@ TEST(OpenBugTest, Share2RequestOfARandomMixWaitsForSeconds) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(ConvertToSeconds(max_latency), 2), "max_latency");
 }
 
+TEST(OpenBugTest, Share2AdmittedRequestOfARandomMixMissesTheBound) {
+  Simulation simulation(GenerateMix(7, {.max_disk_count = 12, .max_job_count = 20}));
+  ExpectExcessiveLatency(MeasureMix(simulation, 6s, 11s).max_queue_time);
+}
+
 TEST(OpenBugTest, Share9JobOfARandomMixMissesItsMaxMinShare) {
   const double min_share = MeasureRandomMix(50013).min_share;
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(min_share, 0.8), "min_share");

@@ -58,3 +58,10 @@ def test_refusal_names_the_cause(cluster, path, message):
         put_files(cluster, "pinned", 1, 1000)
     result = cluster.run("migrate", path, check=False)
     assert result.returncode == 1 and message in result.stderr
+
+
+def test_migration_on_a_new_cluster_waits_for_the_default_code(start_cluster):
+    cluster = start_cluster("--servers", 4, "--metadata-servers", 1, "--etcd-members", 1)
+    contents = put_files(cluster, "data", 1, 1000)
+    assert "in 1 files" in cluster.run("migrate", "/data").stderr
+    assert compare_files(cluster, contents) == []

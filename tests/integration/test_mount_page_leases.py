@@ -7,6 +7,7 @@ import sqlite3
 import struct
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack
 
 import pytest
 
@@ -42,9 +43,10 @@ def test_sqlite_in_wal_mode_keeps_every_row_across_mounts(mounts):
         connection.close()
 
 
-def test_writable_mapping_waits_for_paused_writer(mounts):
-    """The writer may have a write in flight, which would land under the dirty page."""
-    (mounts[0] / "f").write_bytes(b"old")
+def test_write_of_paused_writer_does_not_land_under_a_dirty_page(cluster, mounts):
+    """The servers lose a write in flight, and its writer repeats it once another mount has a dirty page."""
+    names = [f"storage-{index}" for index in range(len(cluster.list_daemon_pids("storage")))]
+    (mounts[0] / "f").write_bytes(b"old.....")
     with open(mounts[0] / "f", "r+b", 0) as file, open(mounts[1] / "f", "r+b", 0) as writer:
         os.pwrite(writer.fileno(), b"new", 0)
         with open(os.memfd_create("copy"), "rb", 0) as copy, ThreadPoolExecutor() as pool:
@@ -110,3 +112,17 @@ def test_extension_hides_store_past_old_size(mounts, method):
             file.truncate(200)
         assert mapping[100] == 0
     assert (mounts[1] / "f").read_bytes() == bytes(200)
+        with ThreadPoolExecutor() as pool, mmap.mmap(file.fileno(), 8) as mapping, ExitStack() as writer_pause:
+            with pause_processes(*cluster.list_daemon_pids("storage")):
+                late_write = pool.submit(os.pwrite, writer.fileno(), b"late", 0)
+                assert not wait([late_write], timeout=0.5).done
+                writer_pause.enter_context(pause_processes(find_mount_process(mounts[1].parent)))
+                for name in names:
+                    cluster.stop(name, signal.SIGKILL)
+            cluster.start_daemons(*names)
+            assert mapping[:] == b"new....."
+            mapping[7:] = b"!"
+            writer_pause.close()
+            assert late_write.result(60) == 4
+            assert mapping[:] == b"late...!"
+        assert os.pread(writer.fileno(), 100, 0) == b"late...!"
