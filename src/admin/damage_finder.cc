@@ -28,7 +28,8 @@ Result<DamageFinder> DamageFinder::Create(AdminClient& client) {
     if (result) result = finder.FindLostChunks(status->stripes.lossy_members);
     if (result) return finder;
     const TimePoint now = std::chrono::steady_clock::now();
-    if (ClassifyError(result.error().code) == ErrorClass::kPermanent || now >= deadline) return ForwardError(result);
+    if (ClassifyError(result.error().code) == ErrorClass::kPermanent || now >= deadline)
+      return ForwardError(result);
     deadline = std::min(deadline, now + kRetryTimeout);
   }
 }

@@ -99,10 +99,12 @@ void AddMissingObjects(AttemptRecord& attempt, const SegmentLayout& layout) {
 bool IsDefaultCodePending(Operation& operation, PoolId pool) {
   const ClusterMap& map = operation.cluster.map();
   const PoolInfo* info = map.FindPool(pool);
-  if (info == nullptr || info->code_table || !LoadCounters(operation.transaction).uses_default_codes) return false;
+  if (info == nullptr || info->code_table || !LoadCounters(operation.transaction).uses_default_codes)
+    return false;
   std::set<std::string_view> domains;
   for (const DiskInfo& disk : map.disks) {
-    if (disk.pool == pool && disk.is_up && disk.mode == DiskMode::kActive) domains.insert(disk.failure_domain);
+    if (disk.pool == pool && disk.is_up && disk.mode == DiskMode::kActive)
+      domains.insert(disk.failure_domain);
   }
   return domains.size() >= 2;
 }
@@ -208,7 +210,8 @@ Result<MigratableSegments> Execute(Operation& operation, const ListMigratableSeg
   FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), *inode, R_OK));
   const ClusterMap& map = operation.cluster.map();
   if (const PoolId pool = GetCapacityPool(map, inode->pools); IsDefaultCodePending(operation, pool))
-    return MakeError(ErrorCode::kWouldBlock, "pool '{}' has no default erasure code yet", GetPoolName(map, pool));
+    return MakeError(ErrorCode::kWouldBlock, "pool '{}' has no default erasure code yet",
+                     GetPoolName(map, pool));
   FAIRFS_RETURN_IF_ERROR(ChooseCodeTable(map, *inode));
   FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
   MigratableSegments reply{.capability = BuildCapability(operation, {request.file, /*is_readable=*/true})};

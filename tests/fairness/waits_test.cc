@@ -7,7 +7,8 @@ namespace fairfs {
 namespace {
 
 // Starts job 1 after `delay`. Expects `max_latency_s` for both jobs, and their rates from 1 s later.
-void ExpectWaitsAndRates(const FairnessScenario& scenario, Duration delay, std::array<double, 2> min_mib_s, double max_latency_s = 2) {
+void ExpectWaitsAndRates(const FairnessScenario& scenario, Duration delay, std::array<double, 2> min_mib_s,
+                         double max_latency_s = 2) {
   Simulation simulation(scenario);
   RunWithArrival(simulation, delay, 12s);
   for (size_t job = 0; job < 2; ++job) {
