@@ -49,11 +49,20 @@ def test_write_of_paused_writer_does_not_land_under_a_dirty_page(cluster, mounts
     (mounts[0] / "f").write_bytes(b"old.....")
     with open(mounts[0] / "f", "r+b", 0) as file, open(mounts[1] / "f", "r+b", 0) as writer:
         os.pwrite(writer.fileno(), b"new", 0)
-        with open(os.memfd_create("copy"), "rb", 0) as copy, ThreadPoolExecutor() as pool:
-            with pause_processes(find_mount_process(mounts[1].parent)):
-                page_read = pool.submit(os.sendfile, copy.fileno(), file.fileno(), 0, 100)
-                assert not wait([page_read], timeout=4).done  # The writer's leases have expired by then.
-            assert os.pread(copy.fileno(), page_read.result(60), 0) == b"new"
+        with ThreadPoolExecutor() as pool, mmap.mmap(file.fileno(), 8) as mapping, ExitStack() as stack:
+            with pause_processes(*cluster.list_daemon_pids("storage")):
+                late_write = pool.submit(os.pwrite, writer.fileno(), b"late", 0)
+                assert not wait([late_write], timeout=0.5).done
+                stack.enter_context(pause_processes(find_mount_process(mounts[1].parent)))
+                for name in names:
+                    cluster.stop(name, signal.SIGKILL)
+            cluster.start_daemons(*names)
+            assert mapping[:] == b"new....."
+            mapping[7:] = b"!"
+            stack.close()
+            assert late_write.result(60) == 4
+            assert mapping[:] == b"late...!"
+        assert os.pread(writer.fileno(), 100, 0) == b"late...!"
 
 
 @pytest.mark.parametrize("method", ["fallocate", "ftruncate", "pwrite"])
@@ -112,17 +121,3 @@ def test_extension_hides_store_past_old_size(mounts, method):
             file.truncate(200)
         assert mapping[100] == 0
     assert (mounts[1] / "f").read_bytes() == bytes(200)
-        with ThreadPoolExecutor() as pool, mmap.mmap(file.fileno(), 8) as mapping, ExitStack() as writer_pause:
-            with pause_processes(*cluster.list_daemon_pids("storage")):
-                late_write = pool.submit(os.pwrite, writer.fileno(), b"late", 0)
-                assert not wait([late_write], timeout=0.5).done
-                writer_pause.enter_context(pause_processes(find_mount_process(mounts[1].parent)))
-                for name in names:
-                    cluster.stop(name, signal.SIGKILL)
-            cluster.start_daemons(*names)
-            assert mapping[:] == b"new....."
-            mapping[7:] = b"!"
-            writer_pause.close()
-            assert late_write.result(60) == 4
-            assert mapping[:] == b"late...!"
-        assert os.pread(writer.fileno(), 100, 0) == b"late...!"
