@@ -7,7 +7,6 @@ import sqlite3
 import struct
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack
 
 import pytest
 
@@ -43,26 +42,21 @@ def test_sqlite_in_wal_mode_keeps_every_row_across_mounts(mounts):
         connection.close()
 
 
-def test_write_of_paused_writer_does_not_land_under_a_dirty_page(cluster, mounts):
-    """The servers lose a write in flight, and its writer repeats it once another mount has a dirty page."""
-    names = [f"storage-{index}" for index in range(len(cluster.list_daemon_pids("storage")))]
-    (mounts[0] / "f").write_bytes(b"old.....")
+def test_paused_writer_is_fenced_and_then_recalls_the_page(mounts):
+    """RecallTest has the case of a write that is in flight during the pause."""
+    (mounts[0] / "f").write_bytes(b"old")
     with open(mounts[0] / "f", "r+b", 0) as file, open(mounts[1] / "f", "r+b", 0) as writer:
         os.pwrite(writer.fileno(), b"new", 0)
-        with ThreadPoolExecutor() as pool, mmap.mmap(file.fileno(), 8) as mapping, ExitStack() as stack:
-            with pause_processes(*cluster.list_daemon_pids("storage")):
-                late_write = pool.submit(os.pwrite, writer.fileno(), b"late", 0)
-                assert not wait([late_write], timeout=0.5).done
-                stack.enter_context(pause_processes(find_mount_process(mounts[1].parent)))
-                for name in names:
-                    cluster.stop(name, signal.SIGKILL)
-            cluster.start_daemons(*names)
-            assert mapping[:] == b"new....."
-            mapping[7:] = b"!"
-            stack.close()
-            assert late_write.result(60) == 4
-            assert mapping[:] == b"late...!"
-        assert os.pread(writer.fileno(), 100, 0) == b"late...!"
+        with open(os.memfd_create("copy"), "rb", 0) as copy, ThreadPoolExecutor() as pool:
+            with pause_processes(find_mount_process(mounts[1].parent)):
+                page_read = pool.submit(os.sendfile, copy.fileno(), file.fileno(), 0, 100)
+                assert wait([page_read], timeout=15).done  # Before the writer's session expires.
+            assert os.pread(copy.fileno(), page_read.result(), 0) == b"new"
+        with mmap.mmap(file.fileno(), 3) as mapping:
+            mapping[2:] = b"t"
+            os.pwrite(writer.fileno(), b"g", 0)
+            assert mapping[:] == b"get"
+        assert os.pread(writer.fileno(), 100, 0) == b"get"
 
 
 @pytest.mark.parametrize("method", ["fallocate", "ftruncate", "pwrite"])
