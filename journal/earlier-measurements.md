@@ -600,3 +600,27 @@ None of 173,803 operations broke a promise, and all 8,777 files read back.
 | 5 | Split brain | 12 | A late write recreates a deleted file |
 | 6 | An old or empty disk returns | 13 | An extension that other clients do not see |
 | 7 | Acknowledging before the flush | 14 | Too few or too many replica pairs |
+
+## Shared opens with release 0.2.0
+
+`shared_load` runs 4,000 clients with a mount's caches, but no kernel. All read the same files of 1 KiB while one is replaced; the target is 1,000 files in 20 s.
+With release 0.2.0 on 8 cores, 100 files took **27.8 s** and 500 took **174 s**. No read was stale, and another job's opens had a p99 of about **150 ms** (20).
+The leader's thread is the limit, because each client's first open of a file is a transaction.
+
+## MPI programs with release 0.3.0
+
+Three runs of release 0.3.0 (commit d3f7d54) on the 32-core machine, through four mounts on eight **modelled** disks. Cells give the median and range in MiB/s,
+and the median's percentage of the limit: 512 MiB/s for writes and 1,024 for reads. One run had a steal of 65, and the others at most 1.1.
+16 ranks write and 12 restart, except for `pieces`, which has 32 for both. The number in a row's name is the count of aggregators (`cb_nodes`).
+
+| Row | Write | Target | Restart | Target |
+| --- | --- | --- | --- | --- |
+| `mpi-io-1` | 327 (322-331), 64% | 60% | 630 (618-652), 62% | 50% |
+| `mpi-io-8` | **377** (287-386), **74%** | 85% | **285** (198-323), **28%** | 70% |
+| `pieces` | 255 (254-258), 50% | | **623** (602-668), **61%** | 70% |
+| `rows-write-behind` | 34 (34-35), 7% | | | |
+
+`rows-write-behind` is slow because a file with writers on several nodes gets no [write-behind](../docs/mount.md#write-behind).
+The benchmark's rows for HDF5 and PnetCDF, and the one beside a stream, were not run.
+
+With 8 aggregators, Open MPI reads each row with its own call, which alone limits the restart to 57%. A collective write leaves the disks idle while the ranks exchange the next field.
