@@ -92,6 +92,7 @@ the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each
 
 - [CPU time on the data path](data-path-cpu.md)
 - [The storage server's data path on flash](flash-data-path.md)
+- [The lab's workloads on an idle machine](lab-workloads.md)
 - [The speed of everyday work](everyday-speed.md)
 - [What broke only at scale](scale.md)
 - [Comparing with Ceph and GlusterFS](peers.md)
