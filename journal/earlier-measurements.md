@@ -624,3 +624,93 @@ and the median's percentage of the limit: 512 MiB/s for writes and 1,024 for rea
 The benchmark's rows for HDF5 and PnetCDF, and the one beside a stream, were not run.
 
 With 8 aggregators, Open MPI reads each row with its own call, which alone limits the restart to 57%. A collective write leaves the disks idle while the ranks exchange the next field.
+
+## Restarts without migration, MPI programs and scans
+
+```bash
+tools/run_variants.py workloads/variants/read-*.toml workloads/restart-read.toml \
+  workloads/restart-file-per-process.toml workloads/restart-segmented.toml
+tools/run_variants.py --real workloads/variants/read-*.toml
+```
+
+Without migration, commit ddbe5b4 got 73 to 88% of the **modelled** disks' limit (70%), but **45%** for `read-segmented`, and less on a busy host
+([each run](earlier-measurements.md#restarts)).
+
+### MPI programs
+
+```bash
+scripts/install-packages.sh test
+tools/mpi_benchmark.py
+```
+
+Through four mounts on eight **modelled** disks, release 0.3.0 wrote at 64% of the limit with one aggregator and **74%** with eight, and restarted at 62% and **28%**.
+The journal has [the runs](earlier-measurements.md#mpi-programs-with-release-030). `--flash` compares flash with tmpfs.
+
+### Scans
+
+```bash
+tools/scan_benchmark.py --files 300000
+```
+
+In one run of commit 9727394, `find` took 263,000 files a second after a restart and 567,000 the next time, and `purge` 128,000.
+
+## Summary of the runs on separate machines
+
+Before release 0.2.0, `main-job.toml` ran on 64 virtual machines with one modelled hard disk of 24 MiB/s each. The journal has
+[the set-up and all figures](earlier-measurements.md#separate-machines-before-release-020), and [`tools/scaling`](../tools/scaling/README.md) repeats the runs. Targets are in parentheses, and misses are bold.
+
+| | Without faults, 30 s | Under faults, 160 s |
+| --- | --- | --- |
+| Checkpoint, of its limit | 94% (90%); **87%** if segmented | **70** to 95% (85%); **36** to 98% beside a narrow job |
+| Slowest write (3 s) | 1.0 s; **7.9 s** if segmented | **12 s** |
+| p99 of small reads | **25 ms** (20) | Up to **2.5 s** (0.1) |
+
+64 servers gave 99% of four times what 16 gave. **After two to three minutes at peak, the checkpoint fell to 84% of its limit without a fault**, for an unknown
+cause that does not appear on one machine. Shares have not been measured on more than 64 machines.
+
+## Summary of the leader of release 0.1.0
+
+[Release 0.1.0](earlier-measurements.md#the-metadata-leader-at-the-labs-size) served 4,000 clients on 500 servers, and on 64 servers of 24 disks, where the metadata leader
+took **32-35%** of a core (target 25%). That release had no [moves](../docs/moves.md) or [leases](../docs/caching.md) and a third of today's control messages, and the runs have not been repeated.
+A server's control traffic grows with its replica partners, the logarithm of the number of shards and the number of active jobs, not with clients.
+
+## The leader with leases and moves
+
+`build/bin/scale_model SERVERS DISKS WRITERS READERS JOBS SECONDS` runs the production logic in virtual time. The writers move through one file at the pace of 40 TB in 10
+minutes for each 1,536 disks, but write one byte in each segment. With a seventh argument, each writer fills its own region, and that many servers become six times slower after a quarter of the time.
+Writes and disk bandwidth are then 1/64 of their real size. One run each on a virtual machine, without sockets, etcd and RocksDB:
+
+With `64 24 2000 100 20 12 1`, the leader takes 11% of a core, and **108%** during the 6 s in which 1,670 moves take all segments off the 24 slow disks.
+That is 1% of a checkpoint of 10 minutes. Virtual time does not wait for the leader, so real moves would take longer.
+
+## Extrapolated: 40 TB in 10 minutes on hard disks alone
+
+That is 67 GB/s for the application and 133 GB/s on the disks. No data of this size has been written.
+
+| Resource | Need | Basis |
+| --- | --- | --- |
+| Disks | 800 of 200 MiB/s, or 52% of the time of 1,536 | 80% of streaming speed, as in the [main job](../docs/performance.md) |
+| Weight | With 1,536 disks, 1.1 times the sum of the other backlogged jobs' weights; more if small reads take much disk time | The 52% above |
+| Network | Each of 64 servers receives 2.1 GB/s and sends 1.0, so at least 25 Gbit/s | Half of the copies are forwarded |
+| CPU | 4 to 5 cores for each server, as 4 shards or more | Up to 1.4 cores for each GB/s [over loopback](../docs/performance.md#one-server-and-one-client), plus a margin for a real network |
+| Memory | 0.4 GiB for each disk (caches and admitted requests), and 3 GiB for each 100 TB | [Disk format](../docs/disk-format.md#measurements) |
+| Connections | Up to 32,000 for each server | 4,000 nodes, 4 shards, 2 lanes |
+| Data in flight | About 3 GiB: 24 writes of 64 KiB for each of 2,000 ranks | 4 MiB for each busy disk |
+
+A blocking rank writes 16 MiB/s in 64 KiB pieces (`checkpoint-many-disks.toml`),
+so 2,000 of them need 20 minutes on any number of disks. Use larger writes, list or asynchronous I/O, or
+[write-behind](../docs/library.md#write-behind).
+
+## The cost of security, in summary
+
+Security does not change the bandwidth of `main-job-small.toml`. Opening 4,000 connections to one server takes 0.35 s without it, 0.52 s with the cluster key and 0.67 s with MUNGE
+(`transport_benchmark --authentication`; [three runs](earlier-measurements.md#the-cost-of-security) on a 32-core virtual machine).
+
+## Repair of a large disk
+
+With `repair_model 64 49152 30 4`, 12.5 GiB are copied in 4.4 s, which is 22.7 times one disk's bandwidth, or an hour for a disk with 10 TB. A file gives each partner 256 MiB before it takes the next, so smaller repairs are slower.
+
+## Other workloads on commit 88d8ddd, in summary
+
+Of [18 other workloads](earlier-measurements.md#all-workloads-on-commit-88d8ddd) on commit 88d8ddd, four missed their bandwidth: `restart-segmented`, `ensemble-day`,
+`checkpoint-alone` and `narrow-stream`.

@@ -40,7 +40,7 @@ One run each, on commit 30a59c8:
 
 - All six misses in the second table ran with high steal, and these runs cannot separate its effect from the code's. See
   [scaling](../docs/scaling.md) for separate machines.
-- The row of `restart-segmented` predates the client's read-ahead; see [restarts](../docs/performance.md#restarts).
+- The row of `restart-segmented` predates the client's read-ahead; see [restarts](../journal/earlier-measurements.md#restarts-without-migration-mpi-programs-and-scans).
 - In `narrow-stream`, some writes of ranks that have drifted apart [cannot move](../docs/moves.md#limits) off the narrow job's servers.
 - Of seven random variations of `main-job`, run once each on 30a59c8, five met every expectation. One reached **350 MiB/s** (463),
   with a steal of 188. Another had a read p99 of **4.0 s** (5 ms) and a slowest request of **4.6 s**, with a steal of 33.

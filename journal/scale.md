@@ -109,7 +109,7 @@ threads. The two runs were on different virtual machines, and we did not measure
 
 ## Release 0.1.0 on separate machines
 
-The machines had the sizes and roles in [docs/scaling.md](../docs/scaling.md#measured-on-separate-machines).
+The machines had the sizes and roles in [the earlier measurements](earlier-measurements.md#separate-machines-before-release-020).
 
 The machines share their hosts with others, their processors differ by up to a factor of 2, and their traffic passes
 through tunnels. We used the 80 of 116 that lost the least CPU time to the hypervisor in a 10 s test beforehand. Beside the

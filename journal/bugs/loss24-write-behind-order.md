@@ -23,7 +23,7 @@ The library's `write_behind_bytes` is unchanged: its caller chooses it in code, 
 
 **Cost.**
 
-- A file that is written from several nodes gets no write-behind. [`rows-write-behind`](../../docs/performance.md#mpi-programs) fell to a twelfth of its rate.
+- A file that is written from several nodes gets no write-behind. [`rows-write-behind`](../../journal/earlier-measurements.md#restarts-without-migration-mpi-programs-and-scans) fell to a twelfth of its rate.
 - If a buffering node dies, other nodes wait 20 s to open its files for writing, in place of 2.64 s.
 - Each buffered piece takes one more round trip. No change was measurable on a loaded machine with four servers: `dd` of 400 MiB had 233 to
   238 MiB/s before and 220 to 244 after on modelled disks, and 609 to 706 before and 627 to 741 after on files (three runs each).
