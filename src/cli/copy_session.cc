@@ -152,7 +152,7 @@ Result<void> CopySession::CopyChunks(File& file, uint64_t size, const std::vecto
   for (const DataRange& range : ranges) {
     if (range.begin >= size) break;
     const uint64_t first_chunk = std::max(end_chunk, range.begin / kChunkSize);
-    end_chunk = DivideRoundingUp(std::min(range.end, size), kChunkSize);
+    end_chunk = std::max(first_chunk, DivideRoundingUp(std::min(range.end, size), kChunkSize));
     first_chunks[chunk_count] = first_chunk;
     chunk_count += end_chunk - first_chunk;
   }

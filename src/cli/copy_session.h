@@ -19,7 +19,13 @@ struct CopyArguments {
   std::string source;
   std::string destination;
   bool is_recursive = false;
+  bool is_archive = false;
+  bool verifies = false;
+  std::optional<std::string> part;  // "I/N"
 };
+
+// For calls that run after an interruption too, and so must not wait long.
+inline const CallOptions kCleanupOptions{.timeout = 5s};
 
 // Inside a tree, both sides name an entry by its directory and one component, and follow no symlink. So a
 // user who changes the tree during the copy cannot direct it elsewhere. `text` is the whole path, for
@@ -59,12 +65,14 @@ class CopySession {
   // Blocks until the buffers for a file of `file_size` bytes fit the memory limit. Destroying the result
   // releases the reservation.
   std::shared_ptr<void> ReserveMemory(uint64_t file_size);
-  // Calls `copy_chunk` for each chunk of a file of `size` bytes that overlaps `ranges`, which are in order. A
-  // large file uses several threads, and further handles from `open_handle`, which lie on other event loops.
-  // Closes `file` and those handles.
+  // Calls `copy_chunk` for each chunk of a file of `size` bytes that overlaps `ranges`, which are in order of
+  // `begin`. A large file uses several threads, and further handles from `open_handle`, which lie on other
+  // event loops. Closes `file` and those handles.
   Result<void> CopyChunks(File& file, uint64_t size, const std::vector<DataRange>& ranges,
                           const std::function<Result<std::unique_ptr<File>>()>& open_handle,
                           const ChunkCopier& copy_chunk);
+  // Ends the progress line, so that other output can follow.
+  void StopProgress() { progress_thread_ = {}; }
   void CountFile() { ++file_count_; }
   void CountBytes(uint64_t byte_count) { byte_count_ += byte_count; }
 
@@ -105,5 +113,7 @@ Result<bool> IsSameFile(Client& client, const LocalPath& local, const PathRefere
 
 Result<void> PutPath(Client& client, const CopyArguments& arguments);
 Result<void> GetPath(Client& client, const CopyArguments& arguments);
+Result<void> PutArchive(Client& client, const CopyArguments& arguments);
+Result<void> GetArchive(Client& client, const CopyArguments& arguments);
 
 }  // namespace fairfs

@@ -141,14 +141,23 @@ Result<void> CheckNotEmpty(const CopyArguments& arguments) {
                    arguments.source.empty() ? "source" : "destination");
 }
 
-CommandAction MakeCopyAction(std::shared_ptr<CopyArguments> arguments,
-                             Result<void> (*copy)(Client&, const CopyArguments&)) {
-  return [arguments, copy](const GlobalOptions& options) -> Result<void> {
-    FAIRFS_RETURN_IF_ERROR(CheckNotEmpty(*arguments));
-    const Result<std::unique_ptr<Client>> client = ConnectClient(options, CopySession::kEventLoopCount);
-    if (!client) return ForwardError(client);
-    return copy(**client, *arguments);
-  };
+using CopyFunction = Result<void> (*)(Client&, const CopyArguments&);
+
+void SetCopyAction(Command command, const std::shared_ptr<CopyArguments>& arguments, CopyFunction copy,
+                   CopyFunction copy_archive) {
+  command.AddOption("-r,--recursive", arguments->is_recursive, "Copy a directory")
+      .AddOption("-a,--archive", arguments->is_archive,
+                 "Keep owners, times, hard links, ACLs and extended attributes, and copy only what differs")
+      .AddOption("--verify", arguments->verifies, "With --archive, compare the contents of every file")
+      .AddOption("--part", arguments->part, "With --archive, copy only part I/N of the files, from 0/N")
+      .SetAction([arguments, copy, copy_archive](const GlobalOptions& options) -> Result<void> {
+        FAIRFS_RETURN_IF_ERROR(CheckNotEmpty(*arguments));
+        if (!arguments->is_archive && (arguments->verifies || arguments->part))
+          return MakeError(ErrorCode::kInvalidArgument, "--verify and --part need --archive");
+        const Result<std::unique_ptr<Client>> client = ConnectClient(options, CopySession::kEventLoopCount);
+        if (!client) return ForwardError(client);
+        return (arguments->is_archive ? copy_archive : copy)(**client, *arguments);
+      });
 }
 
 // The rename would replace the file with a symlink to itself.
@@ -187,17 +196,15 @@ Result<void> MovePath(Client& client, const CopyArguments& arguments) {
 
 void RegisterCommands(Command root) {
   const auto copy = std::make_shared<CopyArguments>();
-  root.AddSubcommand("put", "Copy a local file or directory into the file system")
-      .AddRequiredOption("LOCAL", copy->source, "The source; /dev/stdin reads standard input")
-      .AddRequiredOption("REMOTE", copy->destination, "The new path, or an existing directory")
-      .AddOption("-r,--recursive", copy->is_recursive, "Copy a directory")
-      .SetAction(MakeCopyAction(copy, PutPath));
-  root.AddSubcommand("get", "Copy a file or directory out of the file system")
-      .AddRequiredOption("REMOTE", copy->source, "The source")
-      .AddRequiredOption("LOCAL", copy->destination,
-                         "The new path, an existing directory, or - for standard output")
-      .AddOption("-r,--recursive", copy->is_recursive, "Copy a directory")
-      .SetAction(MakeCopyAction(copy, GetPath));
+  SetCopyAction(root.AddSubcommand("put", "Copy a local file or directory into the file system")
+                    .AddRequiredOption("LOCAL", copy->source, "The source; /dev/stdin reads standard input")
+                    .AddRequiredOption("REMOTE", copy->destination, "The new path, or an existing directory"),
+                copy, PutPath, PutArchive);
+  SetCopyAction(root.AddSubcommand("get", "Copy a file or directory out of the file system")
+                    .AddRequiredOption("REMOTE", copy->source, "The source")
+                    .AddRequiredOption("LOCAL", copy->destination,
+                                       "The new path, an existing directory, or - for standard output"),
+                copy, GetPath, GetArchive);
   root.AddSubcommand("mv", "Rename a file or directory atomically")
       .AddRequiredOption("SOURCE", copy->source, "The current path")
       .AddRequiredOption("DESTINATION", copy->destination, "The new path, or an existing directory")

@@ -1,16 +1,16 @@
 // Copies files and trees out of the file system.
 #include <fcntl.h>
-#include <poll.h>
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <cstring>
 #include <deque>
 #include <filesystem>
 #include <future>
 #include <iostream>
 
 #include "cli/copy_session.h"
+#include "cli/file_data.h"
+#include "cli/local_io.h"
 #include "cli/symlink_check.h"
 #include "client/threaded_client.h"
 #include "common/buffer.h"
@@ -21,35 +21,6 @@ namespace {
 
 // The copy belongs to the caller, so set-id bits are not kept.
 constexpr uint32_t kFileModeBits = ACCESSPERMS;
-
-// A negative `offset` writes at the current position.
-Result<void> WriteLocal(int descriptor, const std::string& path, off_t offset, std::span<const char> data) {
-  for (size_t position = 0; position < data.size();) {
-    const size_t length = data.size() - position;
-    const ssize_t count = offset < 0 ? write(descriptor, &data[position], length)
-                                     : pwrite(descriptor, &data[position], length, offset + position);
-    pollfd output{.fd = descriptor, .events = POLLOUT};
-    if (count < 0 && errno == EAGAIN && poll(&output, 1, -1) >= 0) continue;  // An inherited O_NONBLOCK.
-    if (count < 0) return MakeSystemError(errno, "cannot write " + path);
-    position += count;
-  }
-  return {};
-}
-
-bool IsZero(std::span<const char> data) {
-  return data.empty() || (data[0] == 0 && std::memcmp(data.data(), data.data() + 1, data.size() - 1) == 0);
-}
-
-Result<void> CheckSystemCall(int status, std::string_view action, const std::string& path) {
-  if (status == 0) return {};
-  const int error_number = errno;
-  return MakeSystemError(error_number, fmt::format("cannot {} {}", action, path));
-}
-
-// Closing any duplicate reports the delayed write errors of a network file system.
-Result<void> FlushOutput(const FileDescriptor& output, const std::string& path) {
-  return CheckSystemCall(close(dup(output.get())), "write", path);
-}
 
 struct LocalDirectory {
   FileDescriptor descriptor;
@@ -89,7 +60,7 @@ class Downloader {
     if (!attributes) return ForwardError(attributes);
     const auto read_chunk = [&](uint64_t offset) -> Result<Buffer> {
       Buffer data = Buffer::Allocate(std::min(CopySession::kChunkSize, attributes->size - offset));
-      FAIRFS_RETURN_IF_ERROR(ReadChunk(**file, offset, {data.data(), data.size()}));
+      FAIRFS_RETURN_IF_ERROR(ReadRemote(session_, **file, offset, {data.data(), data.size()}));
       return data;
     };
     std::deque<std::future<Result<Buffer>>> reads;
@@ -103,7 +74,7 @@ class Downloader {
       FAIRFS_RETURN_IF_ERROR(WriteLocal(output.get(), local, -1, data->view()));
       session_.CountBytes(data->size());
     }
-    return FlushOutput(output, local);
+    return FlushOutput(output.get(), local);
   }
 
  private:
@@ -224,37 +195,15 @@ class Downloader {
         replaced.st_ino == id.value) {
       FAIRFS_RETURN_IF_ERROR(CheckDistinct(destination, {id}, "the source and destination are one file"));
     }
-    const auto open_handle = [&] { return OpenFile(client_, {.path = {id}}, session_.options()); };
     const Result<FileAttributes> attributes = (*file)->Stat(session_.options());
     if (!attributes) return ForwardError(attributes);
     const FileDescriptor output(openat(temporary.directory, temporary.name.c_str(),
                                        O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
     FAIRFS_RETURN_IF_ERROR(CheckSystemCall(output ? 0 : -1, "create", local));
-    FAIRFS_RETURN_IF_ERROR(
-        CheckSystemCall(ftruncate(output.get(), static_cast<off_t>(attributes->size)), "extend", local));
-    // A file of one chunk is not worth the request.
-    const Result<std::vector<DataRange>> ranges = attributes->size > CopySession::kChunkSize
-                                                      ? (*file)->ListDataRanges(session_.options())
-                                                      : std::vector<DataRange>{{0, attributes->size}};
-    if (!ranges) return ForwardError(ranges);
-    const auto reservation = session_.ReserveMemory(attributes->size);
-    FAIRFS_RETURN_IF_ERROR(
-        session_.CopyChunks(**file, attributes->size, *ranges, open_handle,
-                            [&](File& handle, uint64_t offset, std::span<char> data) -> Result<void> {
-                              FAIRFS_RETURN_IF_ERROR(ReadChunk(handle, offset, data));
-                              if (IsZero(data)) return {};
-                              return WriteLocal(output.get(), local, static_cast<off_t>(offset), data);
-                            }));
+    FAIRFS_RETURN_IF_ERROR(DownloadData(session_, **file, attributes->size, output.get(), local));
     FAIRFS_RETURN_IF_ERROR(
         CheckSystemCall(fchmod(output.get(), attributes->mode & kFileModeBits), "set the mode of", local));
-    return FlushOutput(output, local);
-  }
-
-  Result<void> ReadChunk(File& file, uint64_t offset, std::span<char> data) {
-    const Result<size_t> length = file.Read(offset, data, session_.options());
-    if (!length) return ForwardError(length);
-    if (*length < data.size()) return MakeError(ErrorCode::kIoError, "the file shrank during the copy");
-    return {};
+    return FlushOutput(output.get(), local);
   }
 
   CopySession session_;

@@ -1,62 +1,21 @@
 // Copies local files and trees into the file system.
-#include <dirent.h>
 #include <fcntl.h>
-#include <poll.h>
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <deque>
-#include <future>
 #include <iostream>
 
 #include "cli/copy_session.h"
+#include "cli/file_data.h"
+#include "cli/local_io.h"
 #include "cli/symlink_check.h"
 #include "client/threaded_client.h"
-#include "common/buffer.h"
 #include "common/file_descriptor.h"
 
 namespace fairfs {
 namespace {
 
 constexpr uint32_t kPermissionBits = ACCESSPERMS | S_ISVTX;
-constexpr int kInterruptionCheckIntervalMs = 100;
-// These run after an interruption too, so they must not wait long.
-const CallOptions kCleanupOptions{.timeout = 5s};
-
-// Returns the number of bytes read, which is less than `data.size()` only at the end of the input. A negative
-// `offset` reads at the current position.
-Result<size_t> ReadLocal(const CopySession& session, int descriptor, const std::string& path, off_t offset,
-                         std::span<char> data) {
-  size_t position = 0;
-  while (position < data.size()) {
-    FAIRFS_RETURN_IF_ERROR(session.CheckInterruption());
-    pollfd input{.fd = descriptor, .events = POLLIN};
-    if (offset < 0 && poll(&input, 1, kInterruptionCheckIntervalMs) <= 0) continue;
-    const size_t length = data.size() - position;
-    const ssize_t count = offset < 0 ? read(descriptor, &data[position], length)
-                                     : pread(descriptor, &data[position], length, offset + position);
-    if (count < 0) return MakeSystemError(errno, "cannot read " + path);
-    if (count == 0) break;
-    position += count;
-  }
-  return position;
-}
-
-// Includes the last byte, because writing it sets the size of the copy.
-std::vector<DataRange> ListLocalDataRanges(int descriptor, uint64_t size) {
-  std::vector<DataRange> ranges;
-  for (uint64_t offset = 0; offset < size;) {
-    const off_t begin = lseek(descriptor, static_cast<off_t>(offset), SEEK_DATA);
-    if (begin < 0 && errno == ENXIO) break;
-    const off_t end = begin < 0 ? -1 : lseek(descriptor, begin, SEEK_HOLE);
-    if (end < 0) return {{0, size}};
-    // The rest of the last chunk is copied anyway.
-    offset = AlignUp(std::max<uint64_t>(end, offset + 1), CopySession::kChunkSize);
-    ranges.push_back({static_cast<uint64_t>(begin), offset});
-  }
-  ranges.push_back({size - 1, size});
-  return ranges;
-}
 
 struct LocalSource {
   FileDescriptor descriptor;
@@ -78,19 +37,6 @@ Result<std::shared_ptr<LocalSource>> MakeSource(int descriptor, const std::strin
   if (fstat(descriptor, &source->status) != 0) return MakeSystemError(errno, path);
   source->path = path;
   return source;
-}
-
-Result<std::vector<std::string>> ListLocalNames(const LocalSource& directory) {
-  dirent** entries = nullptr;
-  const int count = scandirat(directory.descriptor.get(), ".", &entries, nullptr, nullptr);
-  if (count < 0) return MakeSystemError(errno, "cannot list " + directory.path);
-  std::vector<std::string> names;
-  for (dirent* entry : std::span(entries, count)) {
-    if (const std::string_view name = entry->d_name; name != "." && name != "..") names.emplace_back(name);
-    std::free(entry);
-  }
-  std::free(entries);
-  return names;
 }
 
 class Uploader {
@@ -160,7 +106,7 @@ class Uploader {
     const Result<FileId> id = AddPathToError(remote.text, MakeDirectory(*source, remote));
     if (!id) return ForwardError(id);
     if (!root_) root_ = RemotePath{{*id}, remote.text};
-    const Result<std::vector<std::string>> names = ListLocalNames(*source);
+    const Result<std::vector<std::string>> names = ListLocalNames(source->descriptor.get(), source->path);
     if (!names) return ForwardError(names);
     for (const std::string& name : *names) {
       session_.tasks().Add([this, source, child = RemotePath{{*id, name}, JoinPath(remote.text, name)}] {
@@ -231,7 +177,6 @@ class Uploader {
   }
 
   Result<FileId> WriteFile(const LocalSource& source, const PathReference& remote, uint32_t mode) {
-    const int input = source.descriptor.get();
     const struct stat& status = source.status;
     const bool is_regular = S_ISREG(status.st_mode);
     // Further handles need write permission, and writes clear the set-id bits.
@@ -242,16 +187,7 @@ class Uploader {
         session_.options());
     if (!file) return ForwardError(file);
     const PathReference inode{FileId{(*file)->GetInode()}};
-    const auto reservation = session_.ReserveMemory(status.st_size);
-    // Pipes and the files of /proc have no meaningful size, and standard input may have been read in part.
-    Result<void> copied = is_regular && static_cast<uint64_t>(status.st_size) > CopySession::kChunkSize &&
-                                  lseek(input, 0, SEEK_CUR) == 0
-                              ? CopyLargeFile(input, status.st_size, source.path, inode, **file)
-                              : CopyStream(input, status, source.path, **file);
-    if (!copied) {
-      std::ignore = (*file)->Close(kCleanupOptions);
-      return ForwardError(copied);
-    }
+    FAIRFS_RETURN_IF_ERROR(UploadData(session_, source.descriptor.get(), status, source.path, **file));
     if (is_regular && (status.st_mode & (S_ISUID | S_ISGID)) != 0) {
       const Result<FileAttributes> copy =
           runtime_.CallMetadata(StatRequest{.path = inode}, session_.options());
@@ -260,56 +196,6 @@ class Uploader {
     }
     if (mode != initial_mode) FAIRFS_RETURN_IF_ERROR(SetMode(inode, mode));
     return inode.base;
-  }
-
-  Result<void> CopyLargeFile(int input, uint64_t size, const std::string& local, const PathReference& inode,
-                             File& file) {
-    const auto open_handle = [&] {
-      return OpenFile(client_, {.path = inode, .is_readable = false, .is_writable = true},
-                      session_.options());
-    };
-    const std::vector<DataRange> ranges = ListLocalDataRanges(input, size);
-    lseek(input, static_cast<off_t>(size), SEEK_SET);  // Other processes may share the position.
-    return session_.CopyChunks(file, size, ranges, open_handle,
-                               [&](File& handle, uint64_t offset, std::span<char> data) -> Result<void> {
-                                 const Result<size_t> length =
-                                     ReadLocal(session_, input, local, static_cast<off_t>(offset), data);
-                                 if (!length) return ForwardError(length);
-                                 if (*length < data.size())
-                                   return MakeError(ErrorCode::kIoError, "{} shrank during the copy", local);
-                                 return handle.Write(offset, data, session_.options());
-                               });
-  }
-
-  // Reads in order, and writes several chunks at a time.
-  Result<void> CopyStream(int input, const struct stat& status, const std::string& local, File& file) {
-    const auto write_chunk = [&](uint64_t offset, const Buffer& data) -> Result<void> {
-      FAIRFS_RETURN_IF_ERROR(file.Write(offset, data.view(), session_.options()));
-      session_.CountBytes(data.size());
-      return {};
-    };
-    std::deque<std::future<Result<void>>> writes;
-    // The extra byte detects the end of a small file in one read.
-    uint64_t buffer_size = CopySession::kChunkSize;
-    if (S_ISREG(status.st_mode)) buffer_size = std::min<uint64_t>(buffer_size, status.st_size + 1);
-    for (uint64_t offset = 0;; offset += std::exchange(buffer_size, CopySession::kChunkSize)) {
-      if (writes.size() == CopySession::kChunkThreadCount) {
-        FAIRFS_RETURN_IF_ERROR(writes.front().get());
-        writes.pop_front();
-      }
-      const Buffer data = Buffer::Allocate(buffer_size);
-      const Result<size_t> length = ReadLocal(session_, input, local, -1, {data.data(), data.size()});
-      if (!length) return ForwardError(length);
-      // The signal may also have ended the writer of a pipe, so the end of the input proves nothing.
-      FAIRFS_RETURN_IF_ERROR(session_.CheckInterruption());
-      if (*length < data.size()) {
-        FAIRFS_RETURN_IF_ERROR(write_chunk(offset, data.Slice(0, *length)));
-        break;
-      }
-      writes.push_back(std::async(std::launch::async | std::launch::deferred, write_chunk, offset, data));
-    }
-    for (auto& pending_write : writes) FAIRFS_RETURN_IF_ERROR(pending_write.get());
-    return file.Close(session_.options());
   }
 
   // Renames `temporary` to `remote` if it has been written, and otherwise removes it.

@@ -6,6 +6,7 @@
 #include "metadata/cluster_state.h"
 #include "metadata/operations.h"
 #include "metadata/paths.h"
+#include "protocol/archive_marker.h"
 
 namespace fairfs {
 namespace {
@@ -264,7 +265,8 @@ Result<ExtendedAttributeNames> Execute(Operation& operation, const ListExtendedA
   for (const KeyValue& entry :
        operation.transaction.ScanValues(MakePrefixRange(MakeKey(Table::kExtendedAttribute, inode->GetId())),
                                         inode->extended_attribute_count)) {
-    reply.names.push_back(GetKeyText(entry.key, 1));
+    if (std::string name = GetKeyText(entry.key, 1); name != kArchiveSourceAttribute)
+      reply.names.push_back(std::move(name));
   }
   return reply;
 }

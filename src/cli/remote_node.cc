@@ -1,0 +1,107 @@
+#include <sys/stat.h>
+
+#include "cli/tree_node.h"
+#include "client/threaded_client.h"
+
+namespace fairfs {
+
+template <typename Request>
+Result<typename Request::Reply> RemoteNode::Call(Request request) const {
+  return AddPathToError(path_,
+                        GetRuntime(session_->client()).CallMetadata(std::move(request), session_->options()));
+}
+
+template <typename Request>
+Result<void> RemoteNode::Send(Request request) const {
+  FAIRFS_RETURN_IF_ERROR(Call(std::move(request)));
+  return {};
+}
+
+Result<RemoteNode> RemoteNode::MakeEntry(const std::string& name,
+                                         const Result<FileAttributes>& attributes) const {
+  if (!attributes) return ForwardError(attributes);
+  return RemoteNode(*session_, name.empty() ? path_ : JoinPath(path_, name), *attributes);
+}
+
+Result<RemoteNode> RemoteNode::Open(CopySession& session, const std::string& path) {
+  const RemoteNode node(session, path, {});
+  return node.MakeEntry("", node.Call(StatRequest{.path = {.path = path}, .follow_symlink = true}));
+}
+
+Result<std::vector<DirectoryEntry>> RemoteNode::List() const {
+  // Without search permission, a listing has no attributes.
+  FAIRFS_RETURN_IF_ERROR(Call(StatRequest{.path = {GetId()}, .access_mask = X_OK}));
+  return AddPathToError(path_, ListDirectory(session_->client(), {GetId()}, session_->options()));
+}
+
+Result<RemoteNode> RemoteNode::OpenEntry(const DirectoryEntry& entry) const {
+  return MakeEntry(entry.name, entry.attributes);
+}
+
+Result<RemoteNode> RemoteNode::FindEntry(const std::string& name) const {
+  return MakeEntry(name, Call(StatRequest{.path = {GetId(), name}}));
+}
+
+Result<RemoteNode> RemoteNode::CreateEntry(const std::string& name, const NodeContents& contents) const {
+  const uint32_t mode = contents.type == FileType::kDirectory ? S_IRWXU : S_IRUSR | S_IWUSR;
+  return MakeEntry(name, Call(MakeNodeRequest{.path = {GetId(), name},
+                                              .type = contents.type,
+                                              .mode = mode,
+                                              .symlink_target = contents.symlink_target,
+                                              .device_number = contents.device_number}));
+}
+
+Result<void> RemoteNode::LinkEntry(const std::string& name, LinkSource source) const {
+  return Send(LinkRequest{.source = {source}, .destination = {GetId(), name}});
+}
+
+Result<void> RemoteNode::RenameEntry(const std::string& name, const std::string& new_name,
+                                     RenameMode mode) const {
+  return Send(RenameRequest{.source = {GetId(), name}, .destination = {GetId(), new_name}, .mode = mode});
+}
+
+Result<void> RemoteNode::RemoveEntry(const std::string& name, bool is_directory) const {
+  FAIRFS_RETURN_IF_ERROR(AddPathToError(
+      path_, GetRuntime(session_->client())
+                 .CallMetadata(RemoveRequest{.path = {GetId(), name}, .is_directory = is_directory},
+                               kCleanupOptions)));
+  return {};
+}
+
+Result<std::string> RemoteNode::ReadLink() const {
+  Result<ReadLinkReply> reply = Call(ReadLinkRequest{.path = {GetId()}});
+  if (!reply) return ForwardError(reply);
+  return std::move(reply->target);
+}
+
+Result<void> RemoteNode::Change(const NodeChanges& changes) const {
+  SetAttributesRequest request{
+      .path = {GetId()}, .mode = changes.mode, .uid = changes.uid, .gid = changes.gid};
+  if (const auto& times = changes.access_and_modification_time) {
+    request.access_time = TimeUpdate{.time = times->first};
+    request.modification_time = TimeUpdate{.time = times->second};
+  }
+  return Send(std::move(request));
+}
+
+Result<std::vector<std::string>> RemoteNode::ListExtendedAttributes() const {
+  Result<ExtendedAttributeNames> reply = Call(ListExtendedAttributesRequest{.path = {GetId()}});
+  if (!reply) return ForwardError(reply);
+  return std::move(reply->names);
+}
+
+Result<std::string> RemoteNode::GetExtendedAttribute(const std::string& name) const {
+  Result<ExtendedAttributeReply> reply = Call(GetExtendedAttributeRequest{.path = {GetId()}, .name = name});
+  if (!reply) return ForwardError(reply);
+  return std::move(reply->value);
+}
+
+Result<void> RemoteNode::SetExtendedAttribute(const std::string& name,
+                                              const std::optional<std::string>& value) const {
+  Result<void> result = Send(SetExtendedAttributeRequest{.path = {GetId()}, .name = name, .value = value});
+  // It means that this inode has too many attributes.
+  if (!result && result.error().code == ErrorCode::kNoSpace) result.error().code = ErrorCode::kLimitExceeded;
+  return result;
+}
+
+}  // namespace fairfs
