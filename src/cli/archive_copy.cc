@@ -348,7 +348,10 @@ class ArchiveCopier {
       if (!actual_target) return ForwardError(actual_target);
       return *actual_target == *expected_target;
     }
-    if (expected.type != FileType::kRegular || !arguments_.verifies) return true;
+    // The name may have become a link to another file of this size and time, whose copy it would then
+    // replace.
+    const bool has_new_links = actual.link_count != expected.link_count;
+    if (expected.type != FileType::kRegular || !(arguments_.verifies || has_new_links)) return true;
     Result<bool> is_equal = HaveEqualContents(session_, source, existing);
     if (is_equal && !*is_equal)
       std::cerr << fmt::format("{} differs despite its size and time, and is copied again\n",
@@ -429,7 +432,7 @@ class ArchiveCopier {
                               bool is_new) {
     const FileAttributes& expected = source.attributes();
     const FileAttributes& actual = copy.attributes();
-    const Result<bool> is_changed = CopyExtendedAttributes(source, copy, may_have_attributes);
+    Result<bool> is_changed = CopyExtendedAttributes(source, copy, may_have_attributes);
     if (!is_changed) return is_changed;
     // Only root gives files away, and other users choose among their own groups.
     const FileAttributes owner{.uid = is_root_ ? expected.uid : actual.uid,

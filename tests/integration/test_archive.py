@@ -115,7 +115,8 @@ def test_round_trip_keeps_holes(cluster, mounts, tmp_path):
 
 def test_rerun_copies_only_what_differs(copier):
     copier.run()
-    large_inode = (copier.copy / "large").stat().st_ino
+    kept_paths = [copier.copy / name for name in ["large", "sparse", *(f"plain/{i}" for i in range(6, 41))]]
+    inodes = [path.stat().st_ino for path in kept_paths]
     run_shell(
         """
         echo longer contents > plain/2 && echo 4 > plain/3 && echo new > read-only/new
@@ -125,10 +126,9 @@ def test_rerun_copies_only_what_differs(copier):
         """,
         copier.source,
     )
-    counts = parse_counts(copier.run().stdout)
+    copier.run()
     assert describe_tree(copier.copy) == describe_tree(copier.source)
-    assert (copier.copy / "large").stat().st_ino == large_inode
-    assert 5 <= counts["copied"] <= 7
+    assert [path.stat().st_ino for path in kept_paths] == inodes
 
 
 def test_existing_directory_receives_the_source_and_passes_no_acl_on(copier):
