@@ -7,12 +7,17 @@ netcdf:  `open_mfdataset` and `ncra` of NetCDF-4 files of 1 MiB, each on a new m
 listing: `ls -l`, `find -mtime` and `du` of one directory, each on a new mount.
 tar:     `tar x` of small files.
 mdtest:  create, stat and remove from 8 processes, each in its own directory.
+hard:    the same in one directory, with 3,901 bytes in each file.
+stat:    `stat` of 1,000 files of one directory in turn, again and again.
+classic: `ncgen` of a classic NetCDF file, without and with write-behind.
+sqlite:  8 processes on two mounts insert rows, with the default busy timeout.
 """
 import argparse
 import io
 import multiprocessing
 import os
 import shutil
+import sqlite3
 import subprocess
 import sys
 import tarfile
@@ -21,7 +26,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -31,6 +36,7 @@ from processes import run_command  # noqa: E402
 PROGRAM = Path(os.environ.get("FAIRFS_BINARY", Path(__file__).resolve().parents[1] / "build/bin/fairfs"))
 PACKAGE_DIRECTORY = Path("/usr/lib/python3/dist-packages")
 RANK_COUNT = 8
+HARD_FILE_SIZE = 3901
 CHECKPOINT_THREAD_COUNT = 64
 MIB = 1 << 20
 LIST_IMPORTED_PACKAGES = f"""
@@ -54,18 +60,19 @@ xarray.open_mfdataset(paths) if importlib.util.find_spec("dask") else list(map(x
 
 
 class Benchmark:
-    def __init__(self, directory: Path, scale: float) -> None:
-        self.directory, self.scale = directory, scale
+    def __init__(self, directory: Path, scale: float, rank_count: int) -> None:
+        self.directory, self.scale, self.rank_count = directory, scale, rank_count
         self.root = directory / "mount"
-        self.root.mkdir()
 
     @contextmanager
-    def mount(self) -> Iterator[Path]:
-        run_command(PROGRAM, "mount", self.root)
+    def mount(self, name: str = "mount") -> Iterator[Path]:
+        root = self.directory / name
+        root.mkdir(exist_ok=True)
+        run_command(PROGRAM, "mount", root)
         try:
-            yield self.root
+            yield root
         finally:
-            run_command(PROGRAM, "umount", "--force", self.root)
+            run_command(PROGRAM, "umount", "--force", root)
 
     def read_counts(self) -> dict[str, int]:
         """Return the numbers of requests from the kernel, to the metadata leader, and for data."""
@@ -123,7 +130,7 @@ class Benchmark:
         file_count = round(20_000 * self.scale)
         with self.mount() as root:
             (root / "listing").mkdir()
-        run_ranks(create_through_library, self.directory, file_count // RANK_COUNT)
+        run_ranks(create_through_library, [self.directory] * RANK_COUNT, file_count // RANK_COUNT)
         for command in ["ls -l", "find . -mtime -1", "du"]:
             with self.mount() as root, self.measure(f"{command} of {file_count:,} files"):
                 subprocess.run(command.split(), cwd=root / "listing", stdout=subprocess.DEVNULL, check=True)
@@ -138,14 +145,55 @@ class Benchmark:
         with self.mount() as root, self.measure(f"tar x of {entry_count:,} files", entry_count):
             run_command("tar", "x", "--no-same-owner", "--no-same-permissions", "-f", path, "-C", root)
 
+    def measure_phases(self, label: str, directories: list[Path], file_count: int, *steps: Any) -> None:
+        for step in steps:
+            with self.measure(f"{label}: {step.__name__}", file_count * len(directories)):
+                run_ranks(step, directories, file_count)
+
     def measure_mdtest(self) -> None:
-        file_count = round(1000 * self.scale)
         with self.mount() as root:
-            for rank in range(RANK_COUNT):
-                (root / f"rank{rank}").mkdir()
-            for label, step in {"create": create_files, "stat": stat_files, "remove": remove_files}.items():
-                with self.measure(f"{label} from {RANK_COUNT} ranks", file_count * RANK_COUNT):
-                    run_ranks(step, root, file_count)
+            directories = [root / f"rank{rank}" for rank in range(self.rank_count)]
+            for directory in directories:
+                directory.mkdir()
+            file_count = round(1000 * self.scale)
+            self.measure_phases("mdtest", directories, file_count, create_files, stat_files, remove_files)
+
+    def measure_hard(self) -> None:
+        with self.mount() as root:
+            (root / "hard").mkdir()
+            directories, file_count = [root / "hard"] * self.rank_count, round(200 * self.scale)
+            self.measure_phases("hard", directories, file_count, write_files, stat_files, remove_files)
+
+    def measure_stat(self) -> None:
+        file_count, pass_count = 1000, round(100 * self.scale)
+        with self.mount() as root:
+            (root / "stat").mkdir()
+            create_files(root / "stat", 0, file_count)
+            time.sleep(6)  # The kernel caches no entry of a directory that has just changed.
+            stat_files(root / "stat", 0, file_count)
+            with self.measure("warm stat", file_count * pass_count):
+                for _ in range(pass_count):
+                    stat_files(root / "stat", 0, file_count)
+
+    def measure_classic(self) -> None:
+        mebibyte_count, source = round(64 * self.scale), self.directory / "restart.cdl"
+        source.write_text(
+            f"netcdf restart {{ dimensions: z={mebibyte_count}; n=131072; variables: double t(z,n); }}"
+        )
+        with self.mount() as root:
+            for size in ["0", "64MiB"]:
+                command = ["ncgen", "-k", "nc6", "-o", root / f"{size}.nc", source]
+                with self.measure(f"MiB of classic NetCDF, write-behind {size}", mebibyte_count):
+                    run_command("env", f"FAIRFS_WRITE_BEHIND={size}", *command)
+
+    def measure_sqlite(self) -> None:
+        row_count = round(25 * self.scale)
+        with self.mount() as first, self.mount("second") as second:
+            with closing(sqlite3.connect(first / "db")) as connection:
+                connection.execute("CREATE TABLE results(payload)")
+            with self.measure("SQLite transactions", row_count * RANK_COUNT):
+                counts = run_ranks(insert_rows, [first / "db", second / "db"] * (RANK_COUNT // 2), row_count)
+            print(f"database is locked: {sum(counts)} times", flush=True)
 
 
 def copy_package(source: Path, directory: Path) -> None:
@@ -156,9 +204,10 @@ def copy_package(source: Path, directory: Path) -> None:
         shutil.copy2(source, directory)
 
 
-def run_ranks(step: Callable[[Path, int, int], None], directory: Path, file_count: int) -> None:
-    with multiprocessing.Pool(RANK_COUNT) as pool:
-        pool.starmap(step, [(directory, rank, file_count) for rank in range(RANK_COUNT)], chunksize=1)
+def run_ranks(step: Callable[[Path, int, int], Any], paths: list[Path], item_count: int) -> list[Any]:
+    """Run one process for each of `paths`, and return their results."""
+    with multiprocessing.Pool(len(paths)) as pool:
+        return pool.starmap(step, [(path, rank, item_count) for rank, path in enumerate(paths)], chunksize=1)
 
 
 def connect_library(directory: Path, job: str = "") -> Any:
@@ -174,7 +223,7 @@ def write_checkpoint(directory: Path) -> Iterator[None]:
     """Write and remove files of 1 GiB during the block, in pieces of 1 MiB, and print the rate."""
     is_stopping, start_time, data = threading.Event(), time.monotonic(), os.urandom(MIB)
 
-    def write_files() -> int:
+    def write_and_remove_files() -> int:
         mebibyte_count = 0
         with connect_library(directory, "checkpoint") as client:
             while not is_stopping.is_set():
@@ -186,7 +235,7 @@ def write_checkpoint(directory: Path) -> Iterator[None]:
         return mebibyte_count
 
     with ThreadPoolExecutor(1) as pool:
-        written = pool.submit(write_files)
+        written = pool.submit(write_and_remove_files)
         try:
             time.sleep(1)
             yield
@@ -202,37 +251,60 @@ def create_through_library(directory: Path, rank: int, file_count: int) -> None:
         list(pool.map(lambda index: client.open(f"/listing/{rank}-{index}", "x+").close(), range(file_count)))
 
 
-def create_files(root: Path, rank: int, file_count: int) -> None:
+def create_files(directory: Path, rank: int, file_count: int) -> None:
     for index in range(file_count):
-        os.close(os.open(f"{root}/rank{rank}/{index}", os.O_CREAT | os.O_WRONLY))
+        os.close(os.open(f"{directory}/{rank}-{index}", os.O_CREAT | os.O_WRONLY))
 
 
-def stat_files(root: Path, rank: int, file_count: int) -> None:
+def write_files(directory: Path, rank: int, file_count: int) -> None:
     for index in range(file_count):
-        os.stat(f"{root}/rank{rank}/{index}")
+        descriptor = os.open(f"{directory}/{rank}-{index}", os.O_CREAT | os.O_WRONLY)
+        os.write(descriptor, b"x" * HARD_FILE_SIZE)
+        os.close(descriptor)
 
 
-def remove_files(root: Path, rank: int, file_count: int) -> None:
+def stat_files(directory: Path, rank: int, file_count: int) -> None:
     for index in range(file_count):
-        os.unlink(f"{root}/rank{rank}/{index}")
+        os.stat(f"{directory}/{rank}-{index}")
+
+
+def remove_files(directory: Path, rank: int, file_count: int) -> None:
+    for index in range(file_count):
+        os.unlink(f"{directory}/{rank}-{index}")
+
+
+def insert_rows(path: Path, rank: int, row_count: int) -> int:
+    """Return the number of transactions that have failed."""
+    error_count = 0
+    for _ in range(row_count):
+        try:
+            with closing(sqlite3.connect(path)) as connection, connection:
+                connection.execute("INSERT INTO results VALUES (randomblob(200))")
+        except sqlite3.OperationalError:
+            error_count += 1
+    return error_count
 
 
 def main() -> None:
-    rows = ["import", "netcdf", "listing", "tar", "mdtest"]
+    rows = ["import", "netcdf", "listing", "tar", "mdtest", "hard", "stat", "classic", "sqlite"]
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--rows", nargs="+", choices=rows, default=rows)
     parser.add_argument("--scale", type=float, default=1, help="multiplies the file counts")
+    parser.add_argument("--ranks", type=int, default=RANK_COUNT, help="of the rows mdtest and hard")
+    parser.add_argument("--flash", action="store_true", help="adds a modelled flash drive to each server")
     arguments = parser.parse_args()
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
         stack.callback(run_command, PROGRAM, "cluster", "down", "--dir", directory)
         # The disks are in memory, so their size bounds what the checkpoint can take.
         options = ["--servers", "8", "--disk-model", "--disk-size", "1GiB"]
+        if arguments.flash:
+            options += ["--flash-per-server", "1", "--flash-size", "1GiB"]
         run_command(PROGRAM, "cluster", "up", "--dir", directory, *options)
         os.environ["FAIRFS_CONFIG"] = str(directory / "cluster.toml")
-        benchmark = Benchmark(directory, arguments.scale)
+        benchmark = Benchmark(directory, arguments.scale, arguments.ranks)
         for row in arguments.rows:
             getattr(benchmark, f"measure_{row}")()
 

@@ -6,4 +6,4 @@
 - **Fix.** `RaiseSizeBeforeReply` gives the kernel the new size by notification before the reply, so the range is empty.
 - **Tests.** `test_extension_beside_stores_keeps_writes_of_other_mount` is a short race. With 200 slots it failed before for `fallocate` and `ftruncate`. With 60 it passed for `pwrite`, whose path is unchanged.
   `test_mapped_stores_lose_acknowledged_writes.py` lost 23 and 17 slots in two runs before, and none in three runs afterwards. `tests/mount_model` does not model this clearing.
-- **Cost.** One notification for each such call while the size is exact (not measured), and [WRONG321](wrong321-store-past-end-survives-truncation.md).
+- **Cost.** One notification for each such call while the size is exact (not measured). It caused [WRONG321](wrong321-store-past-end-survives-truncation.md).

@@ -15,5 +15,5 @@
   into the kernel at the submission, so a reused entry leaves no other copy. A success would lose the data if the dropped page was the buffer, and an error is false if it was not.
 - **Failed attempt.** Ignoring dropped pages if the buffer is unknown lost the read's data in `test_ring_read_into_dropped_mapping_is_repeated` and `test_ring_read_into_written_back_mapping_reaches_file`.
 - **Not ended by [the generic path](../kernel-traits.md).** That `EAGAIN` protects a read into a mapping (LOSS8), whatever the descriptor's mode.
-- **Wider than thought.** The case with `fsync` alone gave `EAGAIN` in one CI run and then in 4 of 160 repetitions, the two timed ones within 0.7 s. The cause is unknown, and so is whether the mount's reader threads made it likelier.
-  That result is now an expected failure too, so the test no longer guards the fix. Make it strict again with the next one.
+- **A second cause,** in 4 of 160 runs of the case with `fsync` alone. The mount remembered a file's last 1,024 write-backs, and took a longer history for a drop. A read that lasted 0.3 s, twice, saw more.
+  With the reads limited to 8 MiB/s, 3 of 3 runs failed. Each page now has the time of its last write-back, and only drops go into the bounded history: 0 of 3. Test: `OriginalPagesTest`.

@@ -95,10 +95,31 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     for (ReadExtent& extent : clipped) {
       if (!is_in_range(extent)) extent.data = extent.data.first(max_size - std::min(extent.offset, max_size));
     }
-    RunAfterBufferedWrites(options, std::move(done),
-                           [this, clipped = std::move(clipped)](const Deadline& deadline, auto tracked) {
-                             SubmitRead(clipped, deadline, std::move(tracked));
-                           });
+    const auto is_buffered = [this](const ReadExtent& extent) {
+      return access_.file->write_behind.Overlaps({extent.offset, extent.offset + extent.data.size()});
+    };
+    const Deadline deadline = MakeDeadline(options);
+    done = TrackOperation(std::move(done));
+    // The check takes time in proportion to the buffer, so a list skips it.
+    if (clipped.size() != 1 || is_buffered(clipped.front()))
+      return ReadAfterBufferedWrites(std::move(clipped), deadline, std::move(done));
+    SubmitRead(
+        clipped, deadline,
+        [this, clipped, deadline, done = std::move(done)](Result<std::vector<size_t>> lengths) mutable {
+          if (!lengths || lengths->front() == clipped.front().data.size()) return done(std::move(lengths));
+          // A buffered write at a higher offset may have extended the file.
+          ReadAfterBufferedWrites(std::move(clipped), deadline, std::move(done));
+        });
+  }
+
+  void ReadAfterBufferedWrites(std::vector<ReadExtent> extents, const Deadline& deadline,
+                               Callback<std::vector<size_t>> done) {
+    WaitForBufferedWrites(access_.file, deadline,
+                          [this, extents = std::move(extents), deadline,
+                           done = std::move(done)](const Result<void>& flushed) mutable {
+                            flushed ? SubmitRead(extents, deadline, std::move(done))
+                                    : done(ForwardError(flushed));
+                          });
   }
 
   void Write(uint64_t offset, std::span<const char> data, const CallOptions& options,

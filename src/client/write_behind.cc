@@ -78,13 +78,20 @@ void WriteBehindBuffer::AddExtent(const std::shared_ptr<HandleState>& handle,
   buffered_bytes_ += extent.data.size();
 }
 
-bool WriteBehindBuffer::OverlapsInFlight(const Entry& entry) const {
-  const auto next = in_flight_.lower_bound(entry.offset + entry.data.size());
-  return next != in_flight_.begin() && std::prev(next)->second > entry.offset;
+bool WriteBehindBuffer::OverlapsInFlight(ByteRange range) const {
+  const auto next = in_flight_.lower_bound(range.end);
+  return next != in_flight_.begin() && std::prev(next)->second > range.begin;
+}
+
+bool WriteBehindBuffer::Overlaps(ByteRange range) const {
+  return OverlapsInFlight(range) || std::ranges::any_of(queue_, [&](const Entry& entry) {
+           return entry.offset < range.end && range.begin < entry.GetRange().end;
+         });
 }
 
 void WriteBehindBuffer::SendEntries(const std::shared_ptr<SharedFile>& file) {
-  while (!queue_.empty() && in_flight_.size() < kMaxInFlightEntryCount && !OverlapsInFlight(queue_.front())) {
+  while (!queue_.empty() && in_flight_.size() < kMaxInFlightEntryCount &&
+         !OverlapsInFlight(queue_.front().GetRange())) {
     const bool may_grow = queue_.size() == 1 && queue_.front().data.size() < kMergedWriteSize;
     if (may_grow && !in_flight_.empty() && flushes_.empty()) return;
     const auto entry = std::make_shared<Entry>(std::move(queue_.front()));

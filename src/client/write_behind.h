@@ -18,6 +18,8 @@ struct SharedFile;
 class WriteBehindBuffer {
  public:
   bool IsEmpty() const { return buffered_bytes_ == 0; }
+  // Whether a buffered write has a byte of `range`.
+  bool Overlaps(ByteRange range) const;
 
   // Completes once `extents`, of at most `limit_bytes` in total, have been copied. That waits until the
   // buffer would hold at most `limit_bytes`. With a `grant`, the write never replaces another client's later
@@ -50,6 +52,8 @@ class WriteBehindBuffer {
     std::vector<char> data;
     uint64_t lease_sequence = 0;  // From WriteLease::BeginWrite.
     uint32_t attempt_count = 0;
+
+    ByteRange GetRange() const { return {offset, offset + data.size()}; }
   };
 
   struct BlockedWriter {
@@ -60,7 +64,7 @@ class WriteBehindBuffer {
 
   void AddExtent(const std::shared_ptr<HandleState>& handle, const std::shared_ptr<BufferGrant>& grant,
                  const WriteExtent& extent);
-  bool OverlapsInFlight(const Entry& entry) const;
+  bool OverlapsInFlight(ByteRange range) const;
   void SendEntries(const std::shared_ptr<SharedFile>& file);
   void SendEntry(const std::shared_ptr<SharedFile>& file, const std::shared_ptr<Entry>& entry);
   void HandleResult(const std::shared_ptr<SharedFile>& file, const Entry& entry, Result<void> result);

@@ -41,6 +41,22 @@ TEST_F(WriteBehindTest, OtherHandlesAndPathsOfTheClientSeeBufferedWrites) {
   EXPECT_EQ(GetSize(second), 0);
 }
 
+TEST_F(WriteBehindTest, ReadWaitsOnlyForBufferedWritesThatChangeItsResult) {
+  const auto file = Open(first, "file", kMiB);
+  ASSERT_OK(Write(*file, 0, "abcd"));
+  ASSERT_OK(Sync(*file));
+  RefuseCalls(first, WriteRequest::kType, ErrorCode::kUnavailable, 8);
+  ASSERT_OK(Write(*file, 2, "C"));
+  ASSERT_OK(Write(*file, 3, "D"));
+  EXPECT_EQ(Read(*file, 0, 2), "ab");
+  EXPECT_TRUE(file->HasBufferedWrites());
+  EXPECT_EQ(Read(*file, 3, 1), "D");
+
+  RefuseCalls(first, WriteRequest::kType, ErrorCode::kUnavailable, 8);
+  ASSERT_OK(Write(*file, 8, "x"));
+  EXPECT_EQ(Read(*file, 3, 3), std::string("D\0\0", 3));
+}
+
 TEST_F(WriteBehindTest, FullBufferBlocksTheWriter) {
   const auto file = Open(first, "file", 64 * kKiB);
   isolated_hosts = {"first"};

@@ -39,8 +39,7 @@ void LoadAttributes(const KernelRequest& request, FileId file, Callback<FileAttr
         if (!kernel)
           return mount.client.ResolveSize(request.BuildContext(), *attributes, request.options(),
                                           std::move(done));
-        if (!kernel->IsSizeSettled() || kernel->HasExtendingWrite() || kernel->IsShared() ||
-            !mount.files.IsOnlyWriter(file))
+        if (!kernel->IsSizeFinal() || !mount.files.IsOnlyWriter(file))
           return kernel->handles().back()->file->Stat(request.options(), std::move(done));
         attributes->size = kernel->size();
         done(std::move(attributes));
@@ -443,7 +442,12 @@ void GetExtendedAttribute(fuse_req_t raw_request, fuse_ino_t node, const char* n
                     mount.client.GetMetadataCallCount(), mount.read_cache.miss_count()),
         size);
   }
-  if (std::string_view(name) == "security.capability") RecordCapabilityCheck(request, GetFileId(node));
+  if (std::string_view(name) == "security.capability") {
+    RecordCapabilityCheck(request, GetFileId(node));
+    // This precedes each truncation, during which the kernel holds back the write-back that a drop needs.
+    if (const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(GetFileId(node)))
+      return kernel->DiscardStoresPastEnd([request] { request.ReplyError(EOPNOTSUPP); });
+  }
   // The kernel and ls ask for security labels all the time.
   if (!std::string_view(name).starts_with("user.") && !IsAclAttribute(name))
     return request.ReplyError(EOPNOTSUPP);

@@ -66,9 +66,7 @@ void CacheForReadAhead(const KernelRequest& request, MountHandle& handle) {
   Task insert = [&mount, weak_kernel = std::weak_ptr(kernel), weak_handle = handle.weak_from_this()] {
     const std::shared_ptr<KernelFile> leased = weak_kernel.lock();
     const std::shared_ptr<MountHandle> reader = weak_handle.lock();
-    if (!leased || !reader || !leased->IsSizeSettled() || leased->IsShared() ||
-        leased->CountWritableHandles() != 0)
-      return;
+    if (!leased || !reader || !leased->IsSizeFinal() || leased->CountWritableHandles() != 0) return;
     mount.read_cache.InsertLeasedFile(reader->id, leased->size(), leased->grant_number());
     reader->has_tried_to_cache = false;
   };
@@ -164,8 +162,9 @@ class RingReadReply : public std::enable_shared_from_this<RingReadReply> {
       const std::shared_ptr<KernelFile> kernel = request_.mount().files.FindKernelFile(FileId{range.inode});
       if (!kernel) continue;
       const ByteRange bytes{range.file_offset, range.file_offset + range.length};
-      if (kernel->pages().MayHaveDroppedPages(pin_time_, bytes)) return Refuse();
-      for (const ByteRange& clean : kernel->pages().ListWriteBacksSince(dirty_time_, bytes)) {
+      const OriginalPages& pages = kernel->pages().originals();
+      if (pages.MayHaveDroppedPages(pin_time_, bytes)) return Refuse();
+      for (const ByteRange& clean : pages.ListWriteBacksSince(dirty_time_, bytes)) {
         uint64_t& length = clean_lengths[range.address + (clean.begin - bytes.begin)];
         length = std::max(length, clean.end - clean.begin);
       }
@@ -274,6 +273,12 @@ void ServeDirectRead(const KernelRequest& request, MountHandle& handle, uint64_t
       request, handle, SelectLocksOfReader(request.GetThreadId(), info.lock_owner), std::move(reply));
   if ((info.flags & O_DIRECT) != 0 || !handle.file->AreLocksCurrent())
     return ReadDirectly(request, handle.file, offset, size, std::move(reply));
+  // Classic NetCDF reads each block before it appends it.
+  if (const std::shared_ptr<KernelFile> kernel = handle.kernel.lock();
+      offset >= kernel->size() && kernel->IsSizeFinal()) {
+    handle.file->RecordRead();
+    return reply(BufferList());
+  }
   CacheForReadAhead(request, handle);
   request.mount().read_cache.Read(*handle.file, offset, size, &handle.read_sequence, request.options(),
                                   std::move(reply));

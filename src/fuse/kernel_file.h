@@ -48,6 +48,8 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   bool IsSizeSettled() const { return IsExact() && !IsRefreshing() && !IsTruncating(); }
   // Whether another client may be writing although the size is exact.
   bool IsShared() const { return is_shared_; }
+  // Whether `size` is settled, and no write of any client can be about to raise it.
+  bool IsSizeFinal() const { return IsSizeSettled() && !is_shared_ && !HasExtendingWrite(); }
   // Asks the leader whether IsShared still holds.
   void CheckOtherWriters(Task done);
   uint64_t size() const { return size_.size(); }
@@ -82,6 +84,8 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   KernelPages& pages() { return pages_; }
   // Runs `done` once the kernel's present pages of `range` are gone.
   void DropPages(ByteRange range, Task done);
+  // Runs `done` once the present stores past the end of the file are gone, so that no extension keeps them.
+  void DiscardStoresPastEnd(Task done);
   // As DropPages for all pages, but their stores fail in place of being written.
   void RejectStores(Task done);
   // Returns a function that returns whether that applies to a write-back that begins now.

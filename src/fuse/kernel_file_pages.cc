@@ -125,6 +125,11 @@ void KernelFile::DropPages(ByteRange range, Task done) {
   });
 }
 
+// The write-back of the last page ends at the kernel's size.
+void KernelFile::DiscardStoresPastEnd(Task done) {
+  FindMappableHandle() ? DropPages({size(), size()}, std::move(done)) : done();
+}
+
 void KernelFile::RejectStores(Task done) {
   ++started_rejection_count_;
   DropPages(kWholeFile, [this, done = std::move(done)]() mutable {

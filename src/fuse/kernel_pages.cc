@@ -5,7 +5,6 @@
 namespace fairfs {
 namespace {
 
-constexpr size_t kMaxWriteBackRecordCount = 1024;
 // Half of the agent's usual threads, so that the drops of other files need not wait.
 constexpr uint64_t kParallelInvalidationCount = 32;
 constexpr uint64_t kMinParallelPageCount = 4;
@@ -138,11 +137,7 @@ std::vector<WriteExtent> KernelPages::BeginWriteBack(uint64_t offset, std::strin
         !std::exchange(drop->is_parallel, true))
       Parallelize(drop);
   }
-  write_back_history_.push_back({context_.mapped_invalidation_time, range, originals_.version()});
-  if (write_back_history_.size() > kMaxWriteBackRecordCount) {
-    write_back_history_.pop_front();
-    write_back_history_.front() = {write_back_history_.front().time, kWholeFile};
-  }
+  originals_.RecordWriteBackTime(range, context_.mapped_invalidation_time);
   return originals_.FindChanges(offset, data);
 }
 
@@ -150,22 +145,6 @@ void KernelPages::EndWriteBack(uint64_t offset, std::string_view data, bool is_s
   write_backs_.erase(std::ranges::find(write_backs_, ByteRange{offset, offset + data.size()}));
   if (is_stored) originals_.RecordWriteBack(offset, data);
   FinishDrops();
-}
-
-std::vector<ByteRange> KernelPages::ListWriteBacksSince(TimePoint time, ByteRange range) const {
-  std::vector<ByteRange> parts;
-  for (const WriteBackRecord& record : write_back_history_) {
-    if (record.time >= time && DoOverlap(range, record.range))
-      parts.push_back(Intersect(range, record.range));
-  }
-  return parts;
-}
-
-bool KernelPages::MayHaveDroppedPages(TimePoint time, ByteRange range) const {
-  return std::ranges::any_of(write_back_history_, [&](const WriteBackRecord& record) {
-    return record.time >= time && DoOverlap(range, record.range) &&
-           !originals_.HasPagesOfVersion(Intersect(range, record.range), record.page_version);
-  });
 }
 
 }  // namespace fairfs

@@ -37,10 +37,6 @@ class KernelPages {
   // Returns the parts of the written-back `data` that a program has changed.
   std::vector<WriteExtent> BeginWriteBack(uint64_t offset, std::string_view data);
   void EndWriteBack(uint64_t offset, std::string_view data, bool is_stored);
-  // Returns the parts of `range` whose write-back may have begun at `time` or later.
-  std::vector<ByteRange> ListWriteBacksSince(TimePoint time, ByteRange range) const;
-  // Returns whether a page of such a part may have been read again since, or dropped by the mount.
-  bool MayHaveDroppedPages(TimePoint time, ByteRange range) const;
 
   OriginalPages& originals() { return originals_; }
 
@@ -51,12 +47,6 @@ class KernelPages {
     std::list<std::shared_ptr<ByteRange>> invalidations;  // The running ones that no read can block.
     bool has_queued_write_backs = true;
     bool is_parallel = false;
-  };
-
-  struct WriteBackRecord {
-    TimePoint time;
-    ByteRange range;
-    uint64_t page_version = 0;  // Of `originals_` at that time; zero if it is unknown.
   };
 
   // Invalidates the pages of `range` that lie between the waiting reads.
@@ -73,7 +63,6 @@ class KernelPages {
   std::list<ByteRange> reads_;
   std::list<ByteRange> write_backs_;
   std::list<std::shared_ptr<PendingDrop>> drops_;
-  std::list<WriteBackRecord> write_back_history_;  // The first also covers the discarded ones.
   OriginalPages originals_;
   Lifetime lifetime_;
 };

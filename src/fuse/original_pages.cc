@@ -1,11 +1,15 @@
 #include "fuse/original_pages.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "fuse/range_set.h"
 
 namespace fairfs {
 namespace {
 
 constexpr uint64_t kPageOverheadBytes = 96;
+constexpr size_t kMaxDroppedRangeCount = 1024;
 
 void AppendExtent(const WriteExtent& extent, size_t max_gap, std::vector<WriteExtent>& extents) {
   if (extents.empty() || extent.offset - extents.back().offset - extents.back().data.size() >= max_gap)
@@ -23,11 +27,10 @@ void OriginalPages::StoreBytes(Page& page, std::string_view bytes) {
 }
 
 void OriginalPages::RecordRead(uint64_t offset, std::string_view data, size_t length) {
-  ++version_;
   for (size_t position = 0; position < length; position += page_size_) {
     const auto [entry, is_new] = pages_.try_emplace((offset + position) / page_size_);
     if (is_new) byte_count_ += kPageOverheadBytes;
-    entry->second.version = version_;
+    RecordDrop(entry->first, std::exchange(entry->second.write_back_time, std::nullopt));
     entry->second.kernel_end = SIZE_MAX;
     StoreBytes(entry->second, data.substr(std::min(position, data.size()), page_size_));
   }
@@ -70,12 +73,44 @@ void OriginalPages::RecordWriteBack(uint64_t offset, std::string_view data) {
   }
 }
 
-bool OriginalPages::HasPagesOfVersion(ByteRange range, uint64_t version) const {
+void OriginalPages::RecordWriteBackTime(ByteRange range, TimePoint time) {
   for (uint64_t index = range.begin / page_size_; index * page_size_ < range.end; ++index) {
     const auto page = pages_.find(index);
-    if (page == pages_.end() || page->second.version > version) return false;
+    page == pages_.end() ? RecordDrop(index, time) : void(page->second.write_back_time = time);
   }
-  return true;
+}
+
+void OriginalPages::RecordDrop(uint64_t page_index, std::optional<TimePoint> write_back_time) {
+  if (!write_back_time) return;
+  const ByteRange range{page_index * page_size_, (page_index + 1) * page_size_};
+  if (!dropped_ranges_.empty() && dropped_ranges_.back().range.end == range.begin &&
+      dropped_ranges_.back().write_back_time == *write_back_time) {
+    dropped_ranges_.back().range.end = range.end;
+    return;
+  }
+  dropped_ranges_.push_back({range, *write_back_time});
+  if (dropped_ranges_.size() <= kMaxDroppedRangeCount) return;
+  dropped_ranges_[1] = {{0, UINT64_MAX},
+                        std::max(dropped_ranges_[0].write_back_time, dropped_ranges_[1].write_back_time)};
+  dropped_ranges_.pop_front();
+}
+
+std::vector<ByteRange> OriginalPages::ListWriteBacksSince(TimePoint time, ByteRange range) const {
+  std::vector<ByteRange> parts;
+  for (auto page = pages_.lower_bound(range.begin / page_size_);
+       page != pages_.end() && page->first * page_size_ < range.end; ++page) {
+    if (page->second.write_back_time < time) continue;
+    const ByteRange part = Intersect(range, {page->first * page_size_, (page->first + 1) * page_size_});
+    if (parts.empty() || parts.back().end != part.begin) parts.push_back(part);
+    parts.back().end = part.end;
+  }
+  return parts;
+}
+
+bool OriginalPages::MayHaveDroppedPages(TimePoint time, ByteRange range) const {
+  return std::ranges::any_of(dropped_ranges_, [&](const DroppedRange& dropped) {
+    return dropped.write_back_time >= time && DoOverlap(range, dropped.range);
+  });
 }
 
 void OriginalPages::VisitPages(absl::FunctionRef<void(uint64_t, const std::string&)> visit) const {
@@ -86,6 +121,7 @@ void OriginalPages::Forget(ByteRange range) {
   auto page = pages_.lower_bound(range.begin / page_size_);
   while (page != pages_.end() && page->first * page_size_ < range.end) {
     byte_count_ -= page->second.bytes.size() + kPageOverheadBytes;
+    RecordDrop(page->first, page->second.write_back_time);
     page = pages_.erase(page);
   }
 }

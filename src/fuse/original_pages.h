@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <deque>
 #include <map>
 #include <span>
 #include <string>
@@ -26,10 +27,13 @@ class OriginalPages {
   bool RecordKernelEnd(uint64_t end);
   void RecordWriteBack(uint64_t offset, std::string_view data);
 
-  // Identifies the pages that have been recorded so far.
-  uint64_t version() const { return version_; }
-  // Returns whether each page of `range` has a record of `version` or earlier.
-  bool HasPagesOfVersion(ByteRange range, uint64_t version) const;
+  // The pages of `range` are clean from `time` on, even if a direct read has pinned them.
+  void RecordWriteBackTime(ByteRange range, TimePoint time);
+  // Returns the parts of `range` whose write-back has begun at `time` or later, and that are still recorded.
+  std::vector<ByteRange> ListWriteBacksSince(TimePoint time, ByteRange range) const;
+  // Returns whether a page of `range` may have had such a write-back, and was then read again or forgotten.
+  bool MayHaveDroppedPages(TimePoint time, ByteRange range) const;
+
   // Forgets the pages of `range`, which the kernel has dropped.
   void Forget(ByteRange range);
   // Calls `visit` with the offset and the bytes of each page, for a later RecordRead.
@@ -38,16 +42,22 @@ class OriginalPages {
 
  private:
   struct Page {
-    uint64_t version = 0;
+    std::optional<TimePoint> write_back_time;  // Of the last one.
     size_t kernel_end = SIZE_MAX;
     std::string bytes;  // Without the trailing zeros.
   };
 
+  struct DroppedRange {
+    ByteRange range;
+    TimePoint write_back_time;
+  };
+
   void StoreBytes(Page& page, std::string_view bytes);
+  void RecordDrop(uint64_t page_index, std::optional<TimePoint> write_back_time);
 
   const size_t page_size_;
-  std::map<uint64_t, Page> pages_;  // By index.
-  uint64_t version_ = 0;
+  std::map<uint64_t, Page> pages_;           // By index.
+  std::deque<DroppedRange> dropped_ranges_;  // The first also covers the discarded ones.
   uint64_t byte_count_ = 0;
 };
 

@@ -399,8 +399,6 @@ def test_ring_read_with_reused_entry_succeeds_beside_write_backs(
                 os.eventfd_write(event_descriptor, 1)
             assert mapping[:] == b"on"
     assert (mounts[1] / "f").read_bytes() == b"on"
-    if pending_read.result() == -errno.EAGAIN:
-        pytest.xfail("WRONG58: also beside continuous write-backs, in about 1 of 40 runs")
     assert pending_read.result() == data.count(b"n") == len(data)
 
 

@@ -101,9 +101,7 @@ def test_extension_beside_stores_keeps_writes_of_other_mount(mounts, method):
     assert (mounts[1] / "f").read_bytes()[8:] == (b"x" * 8 + bytes(8)) * slot_count
 
 
-@pytest.mark.parametrize("method", [
-    "fallocate",
-    pytest.param("ftruncate", marks=pytest.mark.xfail(reason="WRONG321: the kernel keeps the last page"))])
+@pytest.mark.parametrize("method", ["fallocate", "ftruncate", "truncate"])
 def test_extension_hides_store_past_old_size(mounts, method):
     (mounts[0] / "f").write_bytes(bytes(4096))
     with open(mounts[0] / "f", "r+b", 0) as file, mmap.mmap(file.fileno(), 4096) as mapping:
@@ -112,6 +110,6 @@ def test_extension_hides_store_past_old_size(mounts, method):
         if method == "fallocate":
             os.posix_fallocate(file.fileno(), 0, 200)
         else:
-            file.truncate(200)
+            os.truncate(file.fileno() if method == "ftruncate" else mounts[0] / "f", 200)
         assert mapping[100] == 0
     assert (mounts[1] / "f").read_bytes() == bytes(200)
