@@ -285,7 +285,7 @@ Result<HandleRecord> LoadHandle(Operation& operation, FileId file, HandleId hand
 
 Result<Inode> LoadOpenInode(Operation& operation, FileId file, const std::optional<Capability>& capability) {
   if (capability && IsHandleCapability(operation, file, *capability))
-    return LoadInode(operation.transaction, file);
+    return LoadVisibleInode(operation.transaction, file);
   return LoadReachableInode(operation, file);
 }
 
@@ -295,7 +295,7 @@ Result<OpenReply> Execute(Operation& operation, const OpenRequest& request) {
   bool is_created = false;
   Result<Inode> inode;
   if (IsAuthorizedReopen(operation, request)) {
-    inode = LoadInode(operation.transaction, request.path.base);
+    inode = LoadVisibleInode(operation.transaction, request.path.base);
     if (inode) inode = OpenExistingFile(operation, std::move(*inode), request, /*is_authorized=*/true);
   } else {
     const bool follow_symlink = request.follow_symlink && !(request.create && request.exclusive);

@@ -32,11 +32,6 @@ void DeleteInode(Transaction& transaction, const Inode& inode) {
     }
   }
   ScheduleObjectDeletion(transaction, inode);
-  std::ignore = ReplaceCharge(transaction, ComputeCharge(transaction, inode), {}, QuotaLimits::kIgnore);
-  if (inode.project == file) RemoveLimits(transaction, {QuotaKind::kProject, file.value});
-  Counters counters = LoadCounters(transaction);
-  --counters.file_count;
-  transaction.Put(MakeKey(Table::kCounters), counters);
 }
 
 // Returns false if Table::kOtherLinks has no name of `inode` in `directory`.
@@ -78,6 +73,13 @@ Result<Inode> LoadInode(Transaction& transaction, FileId file) {
   return std::move(*inode);
 }
 
+Result<Inode> LoadVisibleInode(Transaction& transaction, FileId file) {
+  Result<Inode> inode = LoadInode(transaction, file);
+  if (inode && inode->IsDormant())
+    return MakeError(ErrorCode::kStaleHandle, "inode {} has been removed", file);
+  return inode;
+}
+
 void RequireInodes(Transaction& transaction, const std::vector<FileId>& files) {
   std::vector<std::string> keys;
   keys.reserve(files.size());
@@ -90,8 +92,25 @@ void StoreInode(Transaction& transaction, const Inode& inode) {
 }
 
 void StoreOrDeleteInode(Transaction& transaction, const Inode& inode) {
-  if (inode.attributes.link_count == 0 && inode.handle_count == 0) return DeleteInode(transaction, inode);
-  StoreInode(transaction, inode);
+  if (inode.attributes.link_count != 0 || inode.handle_count != 0) return StoreInode(transaction, inode);
+  Inode dormant = inode;
+  std::ignore = SetDormant(transaction, dormant, true, [] {});
+  if (inode.project == inode.GetId()) RemoveLimits(transaction, {QuotaKind::kProject, inode.project.value});
+  if (inode.trash && inode.trash->name_count != 0) return StoreInode(transaction, dormant);
+  DeleteInode(transaction, inode);
+}
+
+Result<void> SetDormant(Transaction& transaction, Inode& inode, bool is_dormant,
+                        absl::FunctionRef<void()> change) {
+  if (is_dormant != inode.IsDormant()) {
+    Counters counters = LoadCounters(transaction);
+    counters.file_count += is_dormant ? -1 : 1;
+    transaction.Put(MakeKey(Table::kCounters), counters);
+  }
+  return ChangeChargedInode(transaction, inode, QuotaLimits::kEnforce, [&] {
+    (inode.trash ? *inode.trash : inode.trash.emplace()).is_dormant = is_dormant;
+    change();
+  });
 }
 
 void AddOtherLink(Transaction& transaction, Inode& inode, FileId directory) {
@@ -146,7 +165,8 @@ Result<void> AllocateInode(Transaction& transaction, Inode& inode) {
   FileAttributes& attributes = inode.attributes;
   attributes.inode = counters.next_file_id++;
   attributes.link_count = inode.IsDirectory() ? 2 : 1;
-  attributes.access_time = attributes.modification_time = attributes.change_time = transaction.time();
+  inode.creation_time = attributes.access_time = attributes.modification_time = attributes.change_time =
+      transaction.time();
   ++counters.file_count;
   transaction.Put(MakeKey(Table::kCounters), counters);
   return ReplaceCharge(transaction, {}, ComputeCharge(transaction, inode), QuotaLimits::kEnforce);

@@ -1,19 +1,30 @@
 // Inodes and their handles.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "metadata/quotas.h"
 
 namespace fairfs {
+
+inline constexpr uint32_t kMaxLinkCount = 65000;
 
 Counters LoadCounters(Transaction& transaction);
 
 // Returns kStaleHandle if the file has been deleted.
 Result<Inode> LoadInode(Transaction& transaction, FileId file);
+// For a client that names the file without a handle. A dormant inode counts as deleted.
+Result<Inode> LoadVisibleInode(Transaction& transaction, FileId file);
 // Calls Transaction::Require for the inodes of `files`.
 void RequireInodes(Transaction& transaction, const std::vector<FileId>& files);
 void StoreInode(Transaction& transaction, const Inode& inode);
 // Stores `inode`, or deletes it and schedules the deletion of its objects if it has no name and no handle.
+// With a name in the trash, it becomes dormant instead.
 void StoreOrDeleteInode(Transaction& transaction, const Inode& inode);
+// Also calls `change`, which may modify `inode`, and updates the file count and the quotas. The caller stores
+// it.
+Result<void> SetDormant(Transaction& transaction, Inode& inode, bool is_dormant,
+                        absl::FunctionRef<void()> change);
 
 // These record the directories of the names of `inode`. The caller stores it.
 void AddOtherLink(Transaction& transaction, Inode& inode, FileId directory);

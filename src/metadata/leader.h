@@ -18,6 +18,7 @@
 #include "metadata/restore_auditor.h"
 #include "metadata/segment_mover.h"
 #include "metadata/session_table.h"
+#include "metadata/trash_reclaimer.h"
 
 namespace fairfs {
 
@@ -94,6 +95,7 @@ class Leader {
   ObjectReclaimer reclaimer_;
   SegmentMover mover_;
   QuotaRecounter quota_recounter_{state_};
+  TrashReclaimer trash_reclaimer_{state_, cluster_};
   const ReplicaPoller& poller_;
   const LogTrimmer& trimmer_;
   RestoreAuditor auditor_;

@@ -2,6 +2,7 @@
 #include "metadata/base_liveness.h"
 #include "metadata/leader.h"
 #include "metadata/operations.h"
+#include "metadata/trash.h"
 
 namespace fairfs {
 
@@ -25,6 +26,12 @@ absl::flat_hash_map<MessageType, Leader::Route> Leader::BuildRoutes() {
           } else {
             reply = leader.Serve(operation, *request);
           }
+          // An inode with too many extended attributes has the same error.
+          if (!reply && reply.error().code == ErrorCode::kNoSpace &&
+              !std::is_same_v<Request, SetExtendedAttributeRequest> &&
+              leader.trash_reclaimer_.ReclaimForRequest(operation.transaction))
+            return MakeError(ErrorCode::kUnavailable, "the trash is being reclaimed: {}",
+                             reply.error().message);
           if (!reply) return ForwardError(reply);
           return Encode(*reply);
         }};
@@ -34,20 +41,21 @@ absl::flat_hash_map<MessageType, Leader::Route> Leader::BuildRoutes() {
 
 const Leader::Route* Leader::FindRoute(MessageType type) {
   static const auto routes = BuildRoutes<
-      ClaimSegmentRequest, RenewClaimRequest, BeginAttemptRequest, CommitAttemptRequest, ReleaseClaimRequest,
-      ListMigratableSegmentsRequest, AcquireLeaseRequest, AcquireAccessRequest, DrainWritesRequest,
-      SetBufferingRequest, LookUpRequest, LeasedListRequest, StatRequest, MakeNodeRequest, RemoveRequest,
-      RenameRequest, LinkRequest, ReadLinkRequest, SetAttributesRequest, ListRequest,
-      GetExtendedAttributeRequest, SetExtendedAttributeRequest, ListExtendedAttributesRequest,
-      GetLayoutPolicyRequest, SetLayoutPolicyRequest, OpenRequest, CloseRequest, TruncateRequest,
-      GetSegmentsRequest, GetLastSegmentsRequest, MoveSegmentRequest, SetLockRequest, ReserveAppendRequest,
-      SettleAppendsRequest, TestLockRequest, CheckExecutionRequest, KeepAliveRequest, CloseSessionRequest,
-      SetJobRequest, RemoveJobRequest, SetAccountRequest, ListJobsRequest, GetUsageRequest,
-      GetClusterStatusRequest, SetDiskModeRequest, ChangeGroupRequest, AttachGroupsRequest, AdoptDiskRequest,
-      SetQuotaRequest, ListQuotasRequest, RemoveQuotaRequest, GetPathUsageRequest, RecordAccessRequest,
-      FindDataRangesRequest, PreviewScanRequest, ApplyScanRequest, JobActivityRequest, ListLocksRequest,
-      SetPoolCodeRequest, AcceptChunkLossRequest, GetPoolPolicyRequest, ListClientsRequest,
-      EvictClientRequest, InspectFileRequest>();
+      SetTrashPolicyRequest, GetTrashPolicyRequest, ListTrashRequest, FindTrashDirectoriesRequest,
+      RestoreTrashRequest, DiscardTrashRequest, ClaimSegmentRequest, RenewClaimRequest, BeginAttemptRequest,
+      CommitAttemptRequest, ReleaseClaimRequest, ListMigratableSegmentsRequest, AcquireLeaseRequest,
+      AcquireAccessRequest, DrainWritesRequest, SetBufferingRequest, LookUpRequest, LeasedListRequest,
+      StatRequest, MakeNodeRequest, RemoveRequest, RenameRequest, LinkRequest, ReadLinkRequest,
+      SetAttributesRequest, ListRequest, GetExtendedAttributeRequest, SetExtendedAttributeRequest,
+      ListExtendedAttributesRequest, GetLayoutPolicyRequest, SetLayoutPolicyRequest, OpenRequest,
+      CloseRequest, TruncateRequest, GetSegmentsRequest, GetLastSegmentsRequest, MoveSegmentRequest,
+      SetLockRequest, ReserveAppendRequest, SettleAppendsRequest, TestLockRequest, CheckExecutionRequest,
+      KeepAliveRequest, CloseSessionRequest, SetJobRequest, RemoveJobRequest, SetAccountRequest,
+      ListJobsRequest, GetUsageRequest, GetClusterStatusRequest, SetDiskModeRequest, ChangeGroupRequest,
+      AttachGroupsRequest, AdoptDiskRequest, SetQuotaRequest, ListQuotasRequest, RemoveQuotaRequest,
+      GetPathUsageRequest, RecordAccessRequest, FindDataRangesRequest, PreviewScanRequest, ApplyScanRequest,
+      JobActivityRequest, ListLocksRequest, SetPoolCodeRequest, AcceptChunkLossRequest, GetPoolPolicyRequest,
+      ListClientsRequest, EvictClientRequest, InspectFileRequest>();
   const auto route = routes.find(type);
   return route == routes.end() ? nullptr : &route->second;
 }

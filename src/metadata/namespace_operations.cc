@@ -4,11 +4,10 @@
 
 #include "metadata/operations.h"
 #include "metadata/paths.h"
+#include "metadata/trash.h"
 
 namespace fairfs {
 namespace {
-
-constexpr uint32_t kMaxLinkCount = 65000;
 
 Result<ResolvedPath> ResolveNewName(Operation& operation, const PathReference& reference) {
   Result<ResolvedPath> path = ResolvePath(operation, reference, LastComponent::kNoFollow);
@@ -98,7 +97,7 @@ Result<void> CheckRemovable(const Inode& inode, bool expects_directory, std::str
 // After a success, the kernel of a mount treats the directory that it has looked up at `path` as removed.
 Result<void> CheckExpectedDirectory(Transaction& transaction, const ResolvedPath& path, FileId expected) {
   if (expected == FileId{} || (path.inode && path.inode->GetId() == expected) ||
-      !LoadInode(transaction, expected)) {
+      !LoadVisibleInode(transaction, expected)) {
     return {};
   }
   return MakeError(ErrorCode::kStaleHandle, "directory inode {} has moved from '{}'", expected, path.name);
@@ -177,6 +176,7 @@ Result<RemoveReply> Execute(Operation& operation, const RemoveRequest& request) 
   FAIRFS_RETURN_IF_ERROR(CheckEntryWritable(operation.credentials(), *path));
   FAIRFS_RETURN_IF_ERROR(CheckExpectedDirectory(operation.transaction, *path, request.expected_directory));
   FAIRFS_RETURN_IF_ERROR(CheckRemovable(*inode, request.is_directory, request.path.path));
+  KeepInTrash(operation, path->directory, path->name, *inode);
   RemoveEntry(operation.transaction, path->directory, path->name, *inode);
   DropLink(operation.transaction, *inode, path->directory.GetId());
   return RemoveReply();
@@ -221,6 +221,7 @@ Result<EmptyReply> Execute(Operation& operation, const RenameRequest& request) {
   Inode& source_directory = source->directory;
   Inode& destination_directory =
       destination->directory.GetId() == source_directory.GetId() ? source_directory : destination->directory;
+  if (replaced && !is_exchange) KeepInTrash(operation, destination_directory, destination->name, *replaced);
   RemoveEntry(transaction, source_directory, source->name, *moved);
   if (replaced) {
     RemoveEntry(transaction, destination_directory, destination->name, *replaced);

@@ -55,21 +55,6 @@ Result<void> LookUpComponent(Operation& operation, Inode current, std::string_vi
   return {};
 }
 
-// Fails as CheckGroupsVerified does.
-Result<bool> AreAncestorsSearchable(Operation& operation, FileId ancestor) {
-  for (int depth = 0; depth < kMaxDirectoryDepth; ++depth) {
-    const Result<Inode> directory = LoadInode(operation.transaction, ancestor);
-    if (!directory) return false;
-    if (!IsAccessGranted(operation.credentials(), *directory, X_OK)) {
-      FAIRFS_RETURN_IF_ERROR(CheckGroupsVerified(operation.credentials(), *directory, X_OK));
-      return false;
-    }
-    if (ancestor == kRootDirectory) return true;
-    ancestor = directory->parent;
-  }
-  return false;
-}
-
 Result<bool> HasReachableName(Operation& operation, const Inode& inode) {
   Result<bool> is_reachable = AreAncestorsSearchable(operation, inode.parent);
   if (is_reachable.value_or(false)) return true;
@@ -149,8 +134,22 @@ bool MaySetGroupId(const Credentials& credentials, uint32_t gid) {
   return credentials.uid == 0 || IsGroupMember(credentials, gid);
 }
 
+Result<bool> AreAncestorsSearchable(Operation& operation, FileId ancestor) {
+  for (int depth = 0; depth < kMaxDirectoryDepth; ++depth) {
+    const Result<Inode> directory = LoadInode(operation.transaction, ancestor);
+    if (!directory) return false;
+    if (!IsAccessGranted(operation.credentials(), *directory, X_OK)) {
+      FAIRFS_RETURN_IF_ERROR(CheckGroupsVerified(operation.credentials(), *directory, X_OK));
+      return false;
+    }
+    if (ancestor == kRootDirectory) return true;
+    ancestor = directory->parent;
+  }
+  return false;
+}
+
 Result<Inode> LoadReachableInode(Operation& operation, FileId id) {
-  Result<Inode> inode = LoadInode(operation.transaction, id);
+  Result<Inode> inode = LoadVisibleInode(operation.transaction, id);
   if (!inode || operation.peer.is_server || id == kRootDirectory ||
       CheckOwner(operation.credentials(), *inode)) {
     return inode;

@@ -18,6 +18,10 @@ Result<void> CheckOwner(const Credentials& credentials, const Inode& inode);
 // Returns whether the caller may give a file of the group `gid` the set-group-id bit.
 bool MaySetGroupId(const Credentials& credentials, uint32_t gid);
 
+// Returns whether the caller may search `ancestor` and each directory above it. Fails as CheckGroupsVerified
+// does.
+Result<bool> AreAncestorsSearchable(Operation& operation, FileId ancestor);
+
 // Loads an inode that a request names by id. Ids are easy to guess, so a peer without the cluster key must
 // own the inode, have search permission on every directory above it, or have it open (kPermissionDenied).
 Result<Inode> LoadReachableInode(Operation& operation, FileId id);

@@ -21,7 +21,7 @@ Result<void> ValidateQuotaId(QuotaId id) {
 
 // Makes `directory` the top of a project, or returns it to the project of its parent.
 Result<void> SetProjectTop(Transaction& transaction, FileId directory, bool is_top) {
-  Result<Inode> inode = LoadInode(transaction, directory);
+  Result<Inode> inode = LoadVisibleInode(transaction, directory);
   if (!inode) return ForwardError(inode);
   if (!inode->IsDirectory()) {
     return MakeError(ErrorCode::kNotDirectory, "a project quota needs a directory, and inode {} is none",

@@ -74,6 +74,7 @@ void RemoveLimits(Transaction& transaction, QuotaId id) {
 }
 
 QuotaCharge ComputeCharge(Transaction& transaction, const Inode& inode) {
+  if (inode.IsDormant()) return {};
   const FileAttributes& attributes = inode.attributes;
   QuotaCharge charge{{{QuotaKind::kUser, attributes.uid}}, inode.charged_bytes, /*file_count=*/1};
   const Counters counters = LoadCounters(transaction);

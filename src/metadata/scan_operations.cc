@@ -3,6 +3,7 @@
 
 #include "metadata/operations.h"
 #include "metadata/paths.h"
+#include "metadata/trash.h"
 
 namespace fairfs {
 namespace {
@@ -158,6 +159,7 @@ class PageScanner {
     }
     if (inode.attributes.type == FileType::kRegular) reply_.removed_bytes += inode.attributes.size;
     if (!is_preview_) {
+      KeepInTrash(operation_, directory, name, inode);
       RemoveEntry(transaction_, directory, name, inode);
       const FileTime change_time = inode.attributes.change_time;
       DropLink(transaction_, inode, directory.GetId());

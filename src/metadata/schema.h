@@ -33,6 +33,8 @@ enum class Table : char {
   kLockHolder = 'k',         // client, file: FileId
   kLocks = 'l',              // file: vector<HeldLock>
   kAttempt = 'm',            // file, segment, base: AttemptRecord
+  kTrash = 'T',              // directory, name and a null byte, sequence: TrashRecord
+  kTrashExpiry = 'E',        // expiry time, sequence: TrashKey
   kSession = 'n',            // client: SessionRecord
   kOtherLinks = 'o',    // file, directory: uint32_t, the file's names there besides that of Inode::parent
   kQuota = 'q',         // uid: QuotaRecord
@@ -53,7 +55,8 @@ constexpr bool IsScanned(Table table) {
   return table == Table::kEntry || table == Table::kHandle || table == Table::kLockHolder ||
          table == Table::kQuota || table == Table::kGroupQuota || table == Table::kProjectQuota ||
          table == Table::kSegment || table == Table::kExtendedAttribute || table == Table::kOtherLinks ||
-         table == Table::kFileHandle || table == Table::kAttempt;
+         table == Table::kTrash || table == Table::kTrashExpiry || table == Table::kFileHandle ||
+         table == Table::kAttempt;
 }
 
 // Whether the leader acts on the table's writes when they commit.
@@ -97,6 +100,18 @@ struct DetachedAppend {
   uint64_t end = 0;
   bool is_expired = false;       // Its session has ended. See SettleAppendsRequest.
   uint64_t resuming_handle = 0;  // Through which it was last resumed after that, or zero.
+};
+
+// See metadata/trash.h.
+struct TrashState {
+  static constexpr size_t kRequiredFieldCount = 5;
+
+  uint32_t name_count = 0;  // Of its TrashRecords.
+  bool is_dormant = false;
+  // The rest is for directories. See TrashPolicy.
+  std::optional<Duration> retention;
+  std::optional<Duration> min_age;
+  FileTime last_expiry_time;  // Of the entries that have been removed from it.
 };
 
 struct Inode {
@@ -155,6 +170,8 @@ struct Inode {
   PoolPolicy pools;
   JobId writer_job;        // That last opened it for writing, and is charged for its migration. May be zero.
   bool has_bases = false;  // A segment has had a base or a floor at some time.
+  FileTime creation_time;  // Zero before format 5.
+  std::optional<TrashState> trash;
 
   // A restore may have lost its bases.
   bool MayHaveEvictions() const { return has_bases || !lost_generations.empty(); }
@@ -192,6 +209,7 @@ struct Inode {
   // Truncations and moves draw from one sequence, because both are fenced by an object's generation.
   uint64_t GetNextGeneration() const { return std::max(generation, move_generation) + 1; }
   FileId GetId() const { return FileId{attributes.inode}; }
+  bool IsDormant() const { return trash && trash->is_dormant; }
   bool IsDirectory() const { return attributes.type == FileType::kDirectory; }
   bool IsSizeExact() const { return writer_count == 0 && !has_lost_writer && !is_truncating; }
   FileAttributes GetAttributes() const {
@@ -230,6 +248,9 @@ struct Counters {
   BaseId last_base_id;
   bool uses_default_codes = false;  // False if a release without erasure codes created the file system.
   uint64_t loss_map_version = 0;    // See RequestContext.
+  uint64_t trash_count = 0;         // Of TrashRecords.
+  uint64_t last_trash_sequence = 0;
+  std::optional<Duration> lowest_trash_min_age;  // That any directory has had.
 };
 
 struct BaseLocation {

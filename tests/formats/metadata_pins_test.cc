@@ -6,6 +6,7 @@
 #include "metadata/log_replica.h"
 #include "metadata/peer_messages.h"
 #include "metadata/schema.h"
+#include "metadata/trash.h"
 #include "protocol/migration.h"
 
 namespace fairfs {
@@ -37,6 +38,8 @@ TEST(FormatPinsTest, MetadataFormatIsUnchanged) {
                 MembershipRecord, PoolInfo>();
   pins.AddTypes<AppliedPosition, LogHead, LogEntryKind, StoredEntry, WitnessRecord, BackupFrameHeader>();
   pins.AddTypes<CodeSetTable, SegmentBases, AttemptRecord, BaseLocation>();
+  pins.AddTypes<TrashRecord>();
+  pins.AddBytes("key of a removal", MakeTrashKey({FileId{0x0102}, "name", 3}));
   pins.AddBytes("value of a directory entry", Encode(FileId{0x0102}));
   pins.AddBytes("value of a file's groups", Encode(std::vector{GroupId{1}, GroupId{2}}));
   pins.AddBytes("value of deletion witnesses", Encode(std::vector{DiskId{1}, DiskId{2}}));
