@@ -38,7 +38,7 @@ class TrashTest : public testing::Test {
     uint64_t count = 0;
     for (const QuotaStatus& quota : std::vector(root_.Call(ListQuotasRequest())->quotas))
       count += quota.file_count;
-    return count;
+    return count / 2;  // Each file is charged to a user and a group.
   }
 
   TestCluster cluster_;

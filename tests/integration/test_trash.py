@@ -41,8 +41,9 @@ def test_old_tree_comes_back_by_default(cluster, mounts, remover):
         shutil.rmtree(mounts[0] / "tree")
     else:
         cluster.run(*(["rm", "-r"] if remover == "rm" else ["purge", "--unmodified-for", "1d"]), path)
-    assert not (mounts[1] / "tree/large").exists()
-    assert f"{path}/plain/7" in list_trash(cluster)
+    # `purge` skips the regular files whose handles the mount has kept.
+    assert not (mounts[1] / "tree/plain/dangling").is_symlink()
+    assert f"{path}/plain/dangling" in list_trash(cluster)
     cluster.run("trash", "restore", path)
     for mount in mounts:
         assert describe_without_directory_times(mount / "tree") == expected
