@@ -76,6 +76,7 @@ TEST_F(TrashTest, DefaultKeepsOnlyFilesOverADayOld) {
 TEST_F(TrashTest, ExpiryDeletesTheDataAfterAnElection) {
   const FileId directory = MakeKeepingDirectory("d", 0777, 20s);
   std::vector<FileId> files;
+  files.reserve(300);
   for (int index = 0; index < 300; ++index) files.push_back(WriteFile(root_, fmt::format("d/{}", index), 10));
   for (int index = 0; index < 300; ++index) ASSERT_OK(root_.Unlink(fmt::format("d/{}", index)));
   cluster_.Kill(cluster_.WaitForLeader());
