@@ -52,14 +52,14 @@ class MountedFile final : public BenchmarkFile {
   FileStatistics GetStatistics() const override { return {}; }
 
   void ReadAsync(uint64_t offset, std::span<char> data, Completion<size_t> done) override {
-    threads_.Post([this, offset, data, done = std::move(done)] {
+    StartTransfer([this, offset, data, done = std::move(done)] {
       const ssize_t length = pread(descriptor_.get(), data.data(), data.size(), static_cast<off_t>(offset));
       done(length < 0 ? MakeSystemError(errno, "pread") : Result<size_t>(length));
     });
   }
 
   void WriteAsync(uint64_t offset, std::span<const char> data, Completion<void> done) override {
-    threads_.Post([this, offset, data, done = std::move(done)] {
+    StartTransfer([this, offset, data, done = std::move(done)] {
       const ssize_t length = pwrite(descriptor_.get(), data.data(), data.size(), static_cast<off_t>(offset));
       done(length == std::ssize(data) ? Result<void>() : MakeSystemError(length < 0 ? errno : EIO, "pwrite"));
     });
@@ -72,6 +72,22 @@ class MountedFile final : public BenchmarkFile {
   }
 
  private:
+  // A transfer that a completion starts follows on that thread, as in a program that calls write in a loop.
+  void StartTransfer(Task transfer) {
+    if (current_threads == &threads_ && !next_transfer) {
+      next_transfer = std::move(transfer);
+      return;
+    }
+    threads_.Post([threads = &threads_, transfer = std::move(transfer)]() mutable {
+      current_threads = threads;
+      for (; transfer; transfer = std::exchange(next_transfer, nullptr)) transfer();
+      current_threads = nullptr;
+    });
+  }
+
+  static inline thread_local const ThreadPool* current_threads = nullptr;
+  static inline thread_local Task next_transfer;
+
   ThreadPool& threads_;
   FileDescriptor descriptor_;
   const uint64_t inode_;

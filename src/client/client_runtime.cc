@@ -11,6 +11,7 @@
 #include "client/job_identity.h"
 #include "client/process_credentials.h"
 #include "common/cluster_config.h"
+#include "rpc/parallel_transport.h"
 #include "security/process_identity.h"
 
 namespace fairfs {
@@ -37,7 +38,7 @@ ClientThread::ClientThread(std::unique_ptr<EventLoop> loop, const TransportOptio
                            const ClientCoreOptions& options)
     : process_id_(getpid()),
       loop_(std::move(loop)),
-      transport_(loop_->CreateTransport(transport_options)),
+      transport_(CreateClientTransport(*loop_, transport_options, [this] { current_thread = this; })),
       core_(*loop_, *transport_, options) {
   // The new thread inherits this mask, so that the application's signal handlers never run on it.
   sigset_t all_signals;

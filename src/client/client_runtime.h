@@ -26,7 +26,7 @@ class ClientThread {
   // Must not run on this thread.
   ~ClientThread();
 
-  // Only for use on this thread.
+  // Only for use on this thread. An I/O thread counts as this one, since it runs turns of the loop.
   ClientCore& core() { return core_; }
   Transport& transport() { return *transport_; }
   EventLoop& loop() { return *loop_; }

@@ -17,8 +17,10 @@
 
 #include "common/thread_pool.h"
 #include "rpc/parallel_transport.h"
+#include "rpc/poll_budget.h"
 #include "rpc/reactor.h"
 #include "rpc/tcp_transport.h"
+#include "rpc/turn_lock.h"
 
 namespace fairfs {
 namespace {
@@ -58,9 +60,6 @@ constexpr int kMaxTaskRoundCount = 8;
 constexpr int kMaxEventCount = 32;
 // A new connection takes several round trips, so the socket delay is suspended for this long.
 constexpr Duration kHandshakeTime = 3ms;
-constexpr Duration kMinContendedYieldTime = 20us;
-constexpr int kPollPauseFactor = 16;
-constexpr Duration kMaxPollPause = 20ms;
 
 int PollEvents(const FileDescriptor& epoll, std::span<epoll_event, kMaxEventCount> events, int timeout_ms) {
   return epoll_wait(epoll.get(), events.data(), kMaxEventCount, timeout_ms);
@@ -134,12 +133,30 @@ class EpollEventLoop final : public Reactor {
       const bool is_busy = event_count > 0 || !tasks_.empty();
       HandleEvents(std::span(events).first(std::max(event_count, 0)));
       RunDueTimers();
-      for (int round = 0; round < kMaxTaskRoundCount && !tasks_.empty(); ++round) RunTasks(tasks_);
-      RunTasks(turn_end_tasks_);
-      if (is_busy) busy_time_.store(GetBusyTime() + (GetTime() - start_time), std::memory_order_relaxed);
+      FinishTurn();
+      if (!is_busy) continue;
+      const Duration turn_duration = GetTime() - start_time - std::exchange(guest_wait_, 0s);
+      busy_time_.store(GetBusyTime() + turn_duration, std::memory_order_relaxed);
     }
     is_stopping_ = false;
     current_loop = outer_loop;
+  }
+
+  bool TryRunGuestTurn(absl::FunctionRef<void()> task, Duration max_wait) override {
+    if (!LockAsGuest(max_wait)) return false;
+    EpollEventLoop* const own_loop = std::exchange(current_loop, this);
+    task();
+    FinishTurn();
+    // The loop's thread has planned its wait without what this turn has added.
+    if (!tasks_.empty() || !turn_end_tasks_.empty()) {
+      eventfd_write(wakeup_event_.get(), 1);
+    } else if (const TimePoint timer_time = GetNextTimerTime(); timer_time < planned_wakeup_time_) {
+      planned_wakeup_time_ = timer_time;
+      ArmWakeupTimer(timer_time, GetTime());
+    }
+    current_loop = own_loop;
+    turn_lock_.UnlockAsGuest();
+    return true;
   }
 
   void Stop() override {
@@ -250,26 +267,58 @@ class EpollEventLoop final : public Reactor {
     FAIRFS_CHECK(timerfd_settime(wakeup_timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
   }
 
+  bool LockAsGuest(Duration max_wait) {
+    if (turn_lock_.TryLockAsGuest()) return true;
+    const TimePoint start_time = GetTime();
+    Duration wait{};
+    bool is_locked = false;
+    for (; !is_locked && wait < max_wait; wait = GetTime() - start_time) {
+      PauseInSpinLoop();
+      is_locked = turn_lock_.TryLockAsGuest();
+    }
+    if (current_loop != nullptr) current_loop->guest_wait_ += wait;
+    return is_locked;
+  }
+
+  TimePoint GetNextTimerTime() const {
+    return timers_.empty() ? TimePoint::max() : timers_.begin()->first.first;
+  }
+
   // Blocks unless there is work already. Returns the result of epoll_wait.
   int WaitForEvents(std::span<epoll_event, kMaxEventCount> events) {
     if (has_more_events_ || has_remote_tasks_ || !tasks_.empty() || !turn_end_tasks_.empty())
       return PollEvents(epoll_, events, 0);
-    const TimePoint timer_time = timers_.empty() ? TimePoint::max() : timers_.begin()->first.first;
+    const TimePoint timer_time = GetNextTimerTime();
     const TimePoint now = GetTime();
     if (timer_time <= now) return PollEvents(epoll_, events, 0);
     const IdlePolicy policy = choose_idle_policy_();
-    if (policy.socket_delay > 0s && now >= handshake_end_time_) {
-      ArmWakeupTimer(std::min(timer_time, now + policy.socket_delay), now);
-      SleepUntilEvent(urgent_epoll_, events);
-      return PollEvents(epoll_, events, 0);
-    }
-    if (now >= contention_end_time_ && now < std::max(policy.poll_end_time, poll_end_time_)) {
+    const TimePoint poll_end_time = std::max(policy.poll_end_time, poll_end_time_);
+    const bool delays_sockets = policy.socket_delay > 0s && now >= handshake_end_time_;
+    const bool polls = !delays_sockets && poll_budget_.AllowsPolling(now) && now < poll_end_time;
+    const TimePoint end_time = std::min(timer_time, delays_sockets ? now + policy.socket_delay
+                                                    : polls        ? poll_end_time
+                                                                   : TimePoint::max());
+    planned_wakeup_time_ = end_time;
+    if (!polls) ArmWakeupTimer(end_time, now);
+
+    turn_lock_.UnlockAsOwner();
+    int count = polls ? PollUntilEvent(events, end_time)
+                      : SleepUntilEvent(delays_sockets ? urgent_epoll_ : epoll_, events);
+    if (delays_sockets) count = PollEvents(epoll_, events, 0);
+    turn_lock_.LockAsOwner();
+    return count;
+  }
+
+  int PollUntilEvent(std::span<epoll_event, kMaxEventCount> events, TimePoint end_time) {
+    while (true) {
       const int count = PollEvents(epoll_, events, 0);
-      if (count == 0) YieldCore();
-      return count;
+      if (count != 0 || has_remote_tasks_) return count;
+      const TimePoint yield_time = GetTime();
+      sched_yield();
+      const TimePoint now = GetTime();
+      poll_budget_.RecordYield(now - yield_time, now);
+      if (now >= end_time || !poll_budget_.AllowsPolling(now)) return 0;
     }
-    ArmWakeupTimer(timer_time, now);
-    return SleepUntilEvent(epoll_, events);
   }
 
   // This and PostFromAnyThread each set their flag before they read the other's, so no wake-up is lost.
@@ -278,15 +327,6 @@ class EpollEventLoop final : public Reactor {
     const int count = PollEvents(epoll, events, has_remote_tasks_ ? 0 : -1);
     is_sleeping_ = false;
     return count;
-  }
-
-  // A slow yield means that another thread needed this core, so polling pauses.
-  void YieldCore() {
-    const TimePoint start_time = GetTime();
-    sched_yield();
-    const TimePoint end_time = GetTime();
-    if (end_time - start_time < kMinContendedYieldTime) return;
-    contention_end_time_ = end_time + std::min(kPollPauseFactor * (end_time - start_time), kMaxPollPause);
   }
 
   void HandleEvents(std::span<const epoll_event> events) {
@@ -314,6 +354,11 @@ class EpollEventLoop final : public Reactor {
     running_tasks_.clear();
   }
 
+  void FinishTurn() {
+    for (int round = 0; round < kMaxTaskRoundCount && !tasks_.empty(); ++round) RunTasks(tasks_);
+    RunTasks(turn_end_tasks_);
+  }
+
   void RunDueTimers() {
     turn_time_ = GetTime();
     // A timer that a timer schedules waits for the next turn, so a chain of them cannot starve sockets.
@@ -335,9 +380,11 @@ class EpollEventLoop final : public Reactor {
   absl::AnyInvocable<IdlePolicy()> choose_idle_policy_ = [] { return IdlePolicy{}; };
   TimePoint handshake_end_time_;
   TimePoint poll_end_time_;
-  TimePoint contention_end_time_;
+  PollBudget poll_budget_;
   bool has_more_events_ = false;
   TimePoint wakeup_time_;
+  TimePoint planned_wakeup_time_;  // The loop's thread starts a turn by then.
+  Duration guest_wait_{};          // Of this loop's current turn, for the locks of other loops.
   TimePoint turn_time_;
   absl::BitGen random_{ReadKernelSeed()};
   uint64_t last_watch_id_ = 0;
@@ -352,6 +399,7 @@ class EpollEventLoop final : public Reactor {
   std::optional<ThreadPool> background_pool_;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<Duration> busy_time_{};
+  TurnLock turn_lock_;
   alignas(64) std::mutex remote_mutex_;  // Other threads write this cache line.
   std::atomic<bool> has_remote_tasks_ = false;
   std::atomic<bool> is_sleeping_ = false;

@@ -20,6 +20,8 @@ constexpr double kLowLoad = 0.5;
 // sends. So above this load, the calls that start together use a thread for each kBurstBytesPerThread.
 constexpr double kMinBurstLoad = 0.25;
 constexpr size_t kBurstBytesPerThread = 2 * kMiB;
+// A thread keeps the calls of its guest turn up to twice the bytes of the least loaded thread, and this many.
+constexpr size_t kMaxGuestExcessBytes = 128 * kKiB;
 // The outgoing connections of all I/O threads leave the other descriptors to the application.
 constexpr uint64_t kDescriptorsPerConnection = 4;
 
@@ -64,12 +66,12 @@ IoThread::~IoThread() {
   process_connection_count -= addresses.size();
 }
 
-IoThreads::IoThreads(EventLoop& home, const TransportOptions& options)
+IoThreads::IoThreads(EventLoop& home, const TransportOptions& options, std::function<void()> on_thread_start)
     : home_(home),
       thread_options_(options),
+      on_thread_start_(std::move(on_thread_start)),
       min_count_(options.min_io_thread_count),
       max_count_(options.max_io_thread_count) {
-  thread_options_.polls_for_replies = false;
   thread_options_.max_io_thread_count = 0;
 }
 
@@ -87,7 +89,12 @@ IoThread* IoThreads::SelectThread(const Address& address, size_t size) {
   }
   const auto threads = GetActiveThreads(burst_bytes_ / kBurstBytesPerThread);
   if (threads.empty()) return nullptr;
-  IoThread& thread = **std::ranges::min_element(threads, {}, &IoThread::pending_bytes);
+  IoThread* selected = std::ranges::min_element(threads, {}, &IoThread::pending_bytes)->get();
+  // A guest has probably just written the payload, and is awake.
+  if (const auto guest = std::ranges::find_if(threads, &IoThread::IsCurrent);
+      guest != threads.end() && (*guest)->pending_bytes <= 2 * selected->pending_bytes + kMaxGuestExcessBytes)
+    selected = guest->get();
+  IoThread& thread = *selected;
   if (thread.addresses.contains(address)) return &thread;
   if (TryReserveConnection()) {
     thread.addresses.insert(address);
@@ -117,7 +124,11 @@ void IoThreads::UpdateLoad() {
 void IoThreads::StartThread() {
   Result<std::unique_ptr<EventLoop>> loop = EventLoop::TryCreate();
   try {
-    if (loop) return threads_.push_back(std::make_unique<IoThread>(std::move(*loop), thread_options_));
+    if (loop) {
+      threads_.push_back(std::make_unique<IoThread>(std::move(*loop), thread_options_));
+      if (on_thread_start_) threads_.back()->loop->PostFromAnyThread(on_thread_start_);
+      return;
+    }
   } catch (const std::system_error& error) {
     loop = MakeSystemError(error.code().value(), "cannot start a thread");
   }

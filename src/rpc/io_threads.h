@@ -34,7 +34,9 @@ struct IoThread {
   IncomingConnectionSet incoming;
   std::thread thread;
 
-  // Only the home loop uses these.
+  bool IsCurrent() const { return std::this_thread::get_id() == thread.get_id(); }
+
+  // Only turns of the home loop use these.
   absl::flat_hash_set<Address> addresses;  // Of outgoing connections.
   size_t pending_bytes = 0;                // Of outgoing calls.
   size_t pending_payload_count = 0;
@@ -46,7 +48,8 @@ struct IoThread {
 // class.
 class IoThreads {
  public:
-  IoThreads(EventLoop& home, const TransportOptions& options);
+  // `on_thread_start` may be empty.
+  IoThreads(EventLoop& home, const TransportOptions& options, std::function<void()> on_thread_start);
 
   // Returns the threads that should now take bulk traffic. There are none under a light load, because each
   // hand-over costs a wake-up.
@@ -66,6 +69,7 @@ class IoThreads {
 
   EventLoop& home_;
   TransportOptions thread_options_;
+  const std::function<void()> on_thread_start_;
   const size_t min_count_;
   size_t max_count_;
   size_t active_count_ = min_count_;

@@ -1,7 +1,11 @@
 #include "rpc/parallel_transport.h"
 
+#include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
+
 #include <future>
 #include <list>
+#include <mutex>
 
 #include "rpc/io_threads.h"
 #include "rpc/tcp_transport.h"
@@ -9,10 +13,16 @@
 namespace fairfs {
 namespace {
 
+// After this time the loop's own thread, which may be in a long turn or stopped, gets the results.
+constexpr Duration kMaxGuestWait = 200us;
+
 class ParallelTransport final : public Transport {
  public:
-  ParallelTransport(Reactor& reactor, const TransportOptions& options)
-      : loop_(reactor), threads_(reactor, options), local_(CreateTcpTransport(reactor, options, &threads_)) {}
+  ParallelTransport(Reactor& reactor, const TransportOptions& options, std::function<void()> on_thread_start)
+      : loop_(reactor),
+        runs_guest_turns_(on_thread_start != nullptr),
+        threads_(reactor, options, std::move(on_thread_start)),
+        local_(CreateTcpTransport(reactor, options, &threads_)) {}
 
   ~ParallelTransport() override { threads_.Stop(); }
 
@@ -34,20 +44,17 @@ class ParallelTransport final : public Transport {
       ++thread->pending_payload_count;
       thread->has_attached_payloads = true;
     }
-    const auto position = calls_.emplace(calls_.end(), std::make_shared<RemoteCall>());
-    RemoteCall& call = **position;
-    call = {.owner = this,
-            .position = position,
-            .self = *position,
-            .thread = thread,
-            .size = size,
-            .payload = request.payload,
-            .done = std::move(done),
-            .address = address,
-            .request = std::move(request),
-            .timeout = timeout,
-            .hooks = std::move(hooks)};
-    thread->loop->PostFromAnyThread([&call] { StartCall(call); });
+    CallQueues& queues = queues_.try_emplace(thread, *thread).first->second;
+    RemoteCall& call = calls_.emplace_back(RemoteCall{.queues = &queues,
+                                                      .size = size,
+                                                      .payload = request.payload,
+                                                      .done = std::move(done),
+                                                      .address = address,
+                                                      .request = std::move(request),
+                                                      .timeout = timeout,
+                                                      .hooks = std::move(hooks)});
+    call.position = std::prev(calls_.end());
+    if (queues.unstarted.Push(call)) thread->loop->PostFromAnyThread([this, &queues] { StartCalls(queues); });
   }
 
   void Connect(const Address& address, Lane lane) override { local_->Connect(address, lane); }
@@ -58,10 +65,12 @@ class ParallelTransport final : public Transport {
     for (const std::unique_ptr<IoThread>& thread : threads_.threads()) {
       if (!std::exchange(thread->has_attached_payloads, false) || thread->pending_payload_count == 0)
         continue;
-      // It follows the tasks that start the calls.
-      std::packaged_task<void()> detach([&transport = *thread->transport] { transport.DetachPayloads(); });
+      std::packaged_task<void()> detach([this, &queues = queues_.at(thread.get())] {
+        StartCalls(queues);
+        queues.thread.transport->DetachPayloads();
+      });
       completions.push_back(detach.get_future());
-      thread->loop->PostFromAnyThread(std::move(detach));
+      thread->IsCurrent() ? detach() : thread->loop->PostFromAnyThread(std::move(detach));
     }
     for (const std::future<void>& completion : completions) completion.wait();
   }
@@ -76,15 +85,15 @@ class ParallelTransport final : public Transport {
   }
 
  private:
+  struct CallQueues;
+
   struct RemoteCall {
-    ParallelTransport* owner = nullptr;
-    std::list<std::shared_ptr<RemoteCall>>::iterator position;
-    std::weak_ptr<RemoteCall> self;
-    IoThread* thread = nullptr;
+    std::list<RemoteCall>::iterator position;
+    CallQueues* queues = nullptr;
     size_t size = 0;
-    Buffer payload;  // Keeps the deleter of the request's payload off the I/O thread.
+    Buffer payload;  // Keeps the deleter of the request's payload inside a turn of the loop.
     Callback<Message> done;
-    // The I/O thread has the following until it posts the result.
+    // The I/O thread has the following until the call is in `CallQueues::ended`.
     Address address;
     Message request;
     Duration timeout{};
@@ -92,22 +101,67 @@ class ParallelTransport final : public Transport {
     Result<Message> result;
   };
 
-  // Runs on the call's I/O thread.
-  static void StartCall(RemoteCall& call) {
-    call.thread->transport->CallWithHooks(call.address, Lane::kData, std::move(call.request), call.timeout,
-                                          std::move(call.hooks), [&call](Result<Message> result) {
-                                            call.result = std::move(result);
-                                            call.owner->loop_.PostFromAnyThread([weak_call = call.self] {
-                                              if (const std::shared_ptr<RemoteCall> ended = weak_call.lock())
-                                                ended->owner->EndCall(*ended);
-                                            });
-                                          });
+  // Thread-safe.
+  class CallQueue {
+   public:
+    using Calls = absl::InlinedVector<RemoteCall*, 16>;
+
+    // Returns true if the queue was empty.
+    bool Push(RemoteCall& call) {
+      const std::lock_guard lock(mutex_);
+      calls_.push_back(&call);
+      return calls_.size() == 1;
+    }
+
+    Calls TakeAll() {
+      const std::lock_guard lock(mutex_);
+      return std::exchange(calls_, {});
+    }
+
+   private:
+    std::mutex mutex_;
+    Calls calls_;
+  };
+
+  // Whoever adds the first call to a queue schedules its processing.
+  struct CallQueues {
+    explicit CallQueues(IoThread& io_thread) : thread(io_thread) {}
+
+    IoThread& thread;
+    alignas(64) CallQueue unstarted;
+    alignas(64) CallQueue ended;
+  };
+
+  // Runs on the I/O thread.
+  void StartCalls(CallQueues& queues) {
+    for (RemoteCall* call : queues.unstarted.TakeAll()) {
+      queues.thread.transport->CallWithHooks(call->address, Lane::kData, std::move(call->request),
+                                             call->timeout, std::move(call->hooks),
+                                             [this, call](Result<Message> result) {
+                                               call->result = std::move(result);
+                                               CallQueues& own = *call->queues;
+                                               if (own.ended.Push(*call))
+                                                 own.thread.loop->Post([this, &own] { DeliverResults(own); });
+                                             });
+    }
+  }
+
+  // Runs on the I/O thread, in a task of its own, because a callback may use that thread's transport.
+  void DeliverResults(CallQueues& queues) {
+    if (runs_guest_turns_ && loop_.TryRunGuestTurn([&] { EndCalls(queues); }, kMaxGuestWait)) return;
+    loop_.PostFromAnyThread(lifetime_.Guard([this, &queues] { EndCalls(queues); }));
+  }
+
+  void EndCalls(CallQueues& queues) {
+    for (RemoteCall* call : queues.ended.TakeAll()) EndCall(*call);
   }
 
   void EndCall(RemoteCall& call) {
-    calls_.erase(call.position);
-    call.thread->pending_bytes -= call.size;
-    if (!std::exchange(call.payload, {}).empty()) --call.thread->pending_payload_count;
+    std::list<RemoteCall> ended;
+    ended.splice(ended.end(), calls_, call.position);
+    IoThread& thread = call.queues->thread;
+    thread.pending_bytes -= call.size;
+    if (!std::exchange(call.payload, {}).empty()) --thread.pending_payload_count;
     // No byte was sent, and only the local transport can close idle connections to free a descriptor.
     if (!call.result && call.result.error().code == ErrorCode::kTooManyOpenFiles) {
       call.result.error().code = ErrorCode::kUnavailable;
@@ -116,16 +170,25 @@ class ParallelTransport final : public Transport {
     call.done(std::move(call.result));
   }
 
-  EventLoop& loop_;
+  Reactor& loop_;
+  const bool runs_guest_turns_;
   IoThreads threads_;
   const std::unique_ptr<Transport> local_;
-  std::list<std::shared_ptr<RemoteCall>> calls_;
+  std::list<RemoteCall> calls_;
+  absl::node_hash_map<const IoThread*, CallQueues> queues_;
+  Lifetime lifetime_;
 };
 
 }  // namespace
 
 std::unique_ptr<Transport> CreateParallelTransport(Reactor& reactor, const TransportOptions& options) {
-  return std::make_unique<ParallelTransport>(reactor, options);
+  return std::make_unique<ParallelTransport>(reactor, options, /*on_thread_start=*/nullptr);
+}
+
+std::unique_ptr<Transport> CreateClientTransport(EventLoop& loop, const TransportOptions& options,
+                                                 std::function<void()> on_thread_start) {
+  return std::make_unique<ParallelTransport>(static_cast<Reactor&>(loop), options,
+                                             std::move(on_thread_start));
 }
 
 }  // namespace fairfs

@@ -1,3 +1,5 @@
+#include "rpc/parallel_transport.h"
+
 #include <atomic>
 #include <set>
 #include <thread>
@@ -130,6 +132,118 @@ TEST_F(ParallelTransportTest, DestructionDropsTheCallbacksOfPostedResults) {
   client_.reset();
   RunFor(*loop_, 5ms);
   EXPECT_FALSE(has_replied);
+}
+
+// The server has a thread of its own, so the client's loop waits for most of the time.
+class GuestTurnTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    const Result<Address> bound = server_->Listen(
+        "127.0.0.1:0",
+        [](const Peer&, Message request, Callback<Message> done) { done(std::move(request)); });
+    ASSERT_OK(bound);
+    address_ = *bound;
+    server_thread_ = std::jthread([this] { server_loop_->Run(); });
+  }
+  void TearDown() override { server_loop_->Stop(); }
+
+  // Repeats a call until its callback runs on an I/O thread, and then runs `task` there.
+  void RunAsGuest(Task task) {
+    client_->Call(address_, Lane::kData, {kEcho, "", BuildPayload('a')}, 60s,
+                  [this, task = std::move(task)](const Result<Message>& reply) mutable {
+                    ASSERT_OK(reply);
+                    is_io_thread ? task() : RunAsGuest(std::move(task));
+                  });
+  }
+
+  static inline thread_local bool is_io_thread = false;
+
+  const std::unique_ptr<EventLoop> server_loop_ = EventLoop::Create();
+  const std::unique_ptr<Transport> server_ = server_loop_->CreateTransport({});
+  std::jthread server_thread_;
+  const std::unique_ptr<EventLoop> loop_ = EventLoop::Create();
+  const std::unique_ptr<Transport> client_ = CreateClientTransport(
+      *loop_, {.max_io_thread_count = 3, .min_io_thread_count = 3}, [] { is_io_thread = true; });
+  Address address_;
+};
+
+TEST_F(GuestTurnTest, CallbacksAndTimersNeverOverlap) {
+  constexpr int kCallCount = 3000;
+  constexpr int kStreamCount = 24;
+  const Buffer payload = Buffer::CopyFrom(std::string(kMinBulkSize, 'a'));
+  std::atomic<int> running_count = 0;
+  const auto check_exclusion = [&] {
+    EXPECT_EQ(++running_count, 1);
+    for (const TimePoint end_time = loop_->GetTime() + 10us; loop_->GetTime() < end_time;) continue;
+    --running_count;
+  };
+  int reply_count = 0;
+  int guest_reply_count = 0;
+  int stream_count = kStreamCount;
+  std::function<void()> start_call = [&] {
+    client_->Call(address_, Lane::kData, {kEcho, "", payload}, 60s, [&](const Result<Message>& reply) {
+      EXPECT_OK(reply);
+      check_exclusion();
+      guest_reply_count += is_io_thread ? 1 : 0;
+      if (++reply_count < kCallCount || guest_reply_count == 0) return start_call();
+      if (--stream_count == 0) loop_->Stop();
+    });
+  };
+  loop_->SchedulePeriodically(300us, check_exclusion);
+  for (int count = 0; count < kStreamCount; ++count) start_call();
+  loop_->Run();
+  EXPECT_GE(reply_count, kCallCount);
+}
+
+TEST_F(GuestTurnTest, TimerOfAGuestEndsTheSleepOfTheLoop) {
+  bool has_fired = false;
+  RunAsGuest([&] {
+    loop_->ScheduleAfter(1ms, [&] {
+      has_fired = !is_io_thread;
+      loop_->Stop();
+    });
+  });
+  loop_->Run();
+  EXPECT_TRUE(has_fired);
+}
+
+TEST_F(GuestTurnTest, LoopFinishesALongChainOfTasks) {
+  int task_count = 0;
+  std::function<void()> post_task = [&] { ++task_count == 100 ? loop_->Stop() : loop_->Post(post_task); };
+  RunAsGuest(post_task);
+  loop_->Run();
+  EXPECT_EQ(task_count, 100);
+}
+
+TEST_F(GuestTurnTest, GuestDetachesThePayloadsOfAllThreads) {
+  constexpr int kCallCount = 32;
+  const Buffer payload = BuildPayload('a');
+  int reply_count = 0;
+  RunAsGuest([&] {
+    for (int index = 0; index < kCallCount; ++index) {
+      client_->Call(address_, Lane::kData, {kEcho, "", payload}, 60s, [&](const Result<Message>& reply) {
+        if (++reply_count == kCallCount) loop_->Stop();
+        ASSERT_OK(reply);
+        EXPECT_EQ(reply->payload.view().find_first_not_of('a'), std::string_view::npos);
+      });
+    }
+    client_->DetachPayloads();
+    std::fill_n(payload.data(), payload.size(), 'b');
+  });
+  loop_->Run();
+  EXPECT_EQ(reply_count, kCallCount);
+}
+
+TEST_F(GuestTurnTest, StoppedLoopAdmitsNoGuest) {
+  std::atomic<bool> is_inspected = false;
+  std::atomic<bool> has_replied = false;
+  client_->CallWithHooks(address_, Lane::kData, {kEcho, "", BuildPayload('a')}, 60s,
+                         {.inspect_reply = [&](Message&) { is_inspected = true; }},
+                         [&](const Result<Message>&) { has_replied = true; });
+  while (!is_inspected) std::this_thread::yield();
+  std::this_thread::sleep_for(10ms);
+  EXPECT_FALSE(has_replied);
+  EXPECT_TRUE(RunUntil(*loop_, [&] { return has_replied.load(); }));
 }
 
 // Alternates between a loop that is busy and one that is idle, so that the connections move in both

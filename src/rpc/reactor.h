@@ -1,6 +1,8 @@
 // The part of the event loop that only the TCP transport uses.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "common/file_descriptor.h"
 #include "rpc/event_loop.h"
 
@@ -30,6 +32,10 @@ class Reactor : public EventLoop {
   virtual void PostAtTurnEnd(Task task) = 0;
   // As IdlePolicy::poll_end_time.
   virtual void PollUntil(TimePoint time) = 0;
+  // Runs `task` and the tasks that it posts on the calling thread, as one turn of this loop. That is possible
+  // only while the loop's own thread waits inside Run. Returns false if it has spun for `max_wait` in vain.
+  // The wait is not part of the busy time of the caller's loop.
+  virtual bool TryRunGuestTurn(absl::FunctionRef<void()> task, Duration max_wait) = 0;
   // Runs `work` on a background thread, and then runs the task that it returns on the loop.
   virtual void RunInBackground(absl::AnyInvocable<Task()> work) = 0;
 };
