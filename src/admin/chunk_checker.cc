@@ -31,6 +31,7 @@ class ChunkChecker {
       if (verifies_data) ScrubChunks(std::move(pages));
     }
     RepairMembers();
+    VerifyRepairs();
   }
 
  private:
@@ -109,7 +110,7 @@ class ChunkChecker {
         if (replies[index]) {
           report_.verified_bytes += lengths[index];
         } else if (replies[index].error().code == ErrorCode::kCorrupt) {
-          damaged_chunks_.insert(requests[index].chunk);
+          damaged_chunks_.emplace(requests[index].chunk, requests[index].disk);
         } else if (replies[index].error().code != ErrorCode::kNotFound) {
           AddDiskProblem(requests[index].disk, replies[index].error());
         }
@@ -146,19 +147,36 @@ class ChunkChecker {
           AddDiskProblem(disk, replies[index].error());
         continue;
       }
-      // The disk may have rebuilt a damaged chunk before it was asked to.
-      uint64_t damaged_count =
-          std::count_if(damaged_chunks_.lower_bound({id.set}),
-                        damaged_chunks_.lower_bound({{id.set.table, id.set.index + 1}}),
-                        [&id = id](const ChunkId& chunk) { return chunk.member_index == id.index; });
       for (const LostChunk& chunk : replies[index]->lost_chunks) {
         lost_bases.emplace(chunk.file, chunk.base);
-        damaged_count -= damaged_chunks_.count({id.set, chunk.base, id.index});
+        damaged_chunks_.erase({id.set, chunk.base, id.index});
       }
-      report_.repaired_count += std::max(damaged_count, replies[index]->repaired_count);
+      rebuilt_counts_[id] = replies[index]->repaired_count;
     }
     for (const auto& [file, base] : lost_bases)
       report_.problems.push_back(fmt::format("base {} of inode {} has too few intact chunks", base, file));
+  }
+
+  // A disk may have rebuilt a damaged chunk before it was asked to, or may have forgotten the damage.
+  void VerifyRepairs() {
+    std::vector<InspectChunkRequest> requests;
+    for (const auto& [chunk, disk] : damaged_chunks_) {
+      if (!failed_disks_.contains(disk)) requests.push_back({disk, chunk, /*is_scrub=*/true});
+    }
+    const auto replies = CallDisks(requests);
+    std::map<MemberId, uint64_t> verified_counts;
+    for (size_t index = 0; index < requests.size(); ++index) {
+      const ChunkId& chunk = requests[index].chunk;
+      if (replies[index]) {
+        const MemberId id{chunk.set, chunk.member_index};
+        rebuilt_counts_[id] = std::max(rebuilt_counts_[id], ++verified_counts[id]);
+      } else if (replies[index].error().code != ErrorCode::kNotFound) {
+        report_.problems.push_back(fmt::format("{} on disk {} is damaged and was not repaired: {}",
+                                               FormatChunkId(chunk), requests[index].disk,
+                                               replies[index].error().message));
+      }
+    }
+    for (const auto& [id, count] : rebuilt_counts_) report_.repaired_count += count;
   }
 
   void AddDiskProblem(DiskId disk, const Error& error) {
@@ -170,7 +188,8 @@ class ChunkChecker {
   CheckReport& report_;
   ClusterMap map_;
   std::set<DiskId> failed_disks_;
-  std::set<ChunkId> damaged_chunks_;
+  std::map<ChunkId, DiskId> damaged_chunks_;
+  std::map<MemberId, uint64_t> rebuilt_counts_;
 };
 
 }  // namespace

@@ -25,6 +25,8 @@ Result<DamageFinder> DamageFinder::Create(AdminClient& client) {
     FAIRFS_RETURN_IF_ERROR(status);
     DamageFinder finder(client, std::move(status->map));
     Result<void> result = finder.InspectGroups();
+    if (const uint64_t count = status->stripes.unaudited_disk_count; result && count != 0)
+      result = MakeError(ErrorCode::kUnavailable, "{} disks have not audited their chunks yet", count);
     if (result) result = finder.FindLostChunks(status->stripes.lossy_members);
     if (result) return finder;
     const TimePoint now = std::chrono::steady_clock::now();
@@ -118,21 +120,23 @@ bool DamageFinder::HasUndecodableStripe(const BaseRecord& base) {
   for (const auto& [id, length] : BaseMap(base).ListChunks()) {
     const CodeSet* set = FindCodeSet(map_, id.set);
     if (set == nullptr) return true;
-    if (!IsMemberAvailable(map_, set->members.at(id.member_index))) doubtful_chunks[id.set].push_back(id);
+    // `lost_bases_` covers the other sets.
+    if (CountUnavailableMembers(map_, *set) > base.code.parity_count) doubtful_chunks[id.set].push_back(id);
   }
   for (const auto& [set, chunks] : doubtful_chunks) {
-    if (chunks.size() <= base.code.parity_count) continue;
-    std::vector<std::pair<Address, InspectChunkRequest>> calls;
+    std::vector<std::pair<Address, ListChunksRequest>> calls;
     for (const ChunkId& id : chunks) {
-      const CodeSetMember& member = FindCodeSet(map_, set)->members[id.member_index];
-      for (const DiskId disk : member.ListHolders()) {
+      for (const DiskId disk : FindCodeSet(map_, set)->members.at(id.member_index).ListHolders()) {
         if (map_.disks[disk.value].is_up)
-          calls.emplace_back(map_.disks[disk.value].address, InspectChunkRequest{disk, id});
+          calls.emplace_back(map_.disks[disk.value].address, ListChunksRequest{disk, id, /*max_count=*/1});
       }
     }
     std::set<ChunkId> present;
-    for (const Result<ChunkDescription>& description : client_.CallShards(calls, kInspectionTimeout)) {
-      if (description) present.insert(description->id);
+    const std::vector<Result<ListChunksReply>> replies = client_.CallShards(calls, kInspectionTimeout);
+    for (size_t index = 0; index < calls.size(); ++index) {
+      if (!replies[index] || replies[index]->chunks.empty()) continue;
+      const ChunkSummary& chunk = replies[index]->chunks.front();
+      if (chunk.id == calls[index].second.first && chunk.IsWhole()) present.insert(chunk.id);
     }
     if (chunks.size() - present.size() > base.code.parity_count) return true;
   }

@@ -1,30 +1,9 @@
 #include "admin/stripe_health.h"
 
-#include <set>
-
 #include "common/parse.h"
 #include "erasure/set_health.h"
 
 namespace fairfs {
-namespace {
-
-// Returns the disks that are down and hold chunks of a set that lacks more members than its code tolerates.
-std::set<uint32_t> ListAwaitedDisks(const ClusterMap& map) {
-  std::set<uint32_t> disks;
-  for (const CodeSetTable& table : map.code_tables) {
-    for (const CodeSet& set : table.sets) {
-      if (!table.is_used || CountUnavailableMembers(map, set) <= table.code.parity_count) continue;
-      for (const CodeSetMember& member : set.members) {
-        for (const DiskId disk : member.ListHolders()) {
-          if (!map.disks[disk.value].is_up) disks.insert(disk.value);
-        }
-      }
-    }
-  }
-  return disks;
-}
-
-}  // namespace
 
 Json DescribeStripes(const ClusterStatus& status, std::vector<std::string>& problems) {
   const StripeHealth& health = status.stripes;
@@ -38,7 +17,11 @@ Json DescribeStripes(const ClusterStatus& status, std::vector<std::string>& prob
         "{} stripes of encoded data cannot be decoded; `fairfs find / --damaged` names their files",
         health.lost_count));
   }
-  if (const std::set<uint32_t> disks = ListAwaitedDisks(status.map); !disks.empty()) {
+  if (health.unaudited_disk_count != 0) {
+    problems.push_back(fmt::format("{} disks have yet to check, since their start, that they lack no chunk",
+                                   health.unaudited_disk_count));
+  }
+  if (const std::set<DiskId> disks = ListAwaitedDisks(status.map); !disks.empty()) {
     problems.push_back(
         fmt::format("code sets wait for disks {}; if they are permanently lost, `fairfs disk "
                     "accept-loss DISK` gives up their chunks",

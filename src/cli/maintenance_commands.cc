@@ -11,6 +11,7 @@
 #include "cli/commands.h"
 #include "common/escape_text.h"
 #include "common/parse.h"
+#include "erasure/set_health.h"
 #include "replication/attachment.h"
 #include "replication/group_recovery.h"
 #include "replication/rebalancer.h"
@@ -111,6 +112,24 @@ bool AreAllDisksAndGroupsUsable(const ClusterMap& map) {
          std::ranges::all_of(map.groups, [&](const GroupInfo& group) { return IsMovable(map, group); });
 }
 
+// The leader moves chunks by itself. Returns true if it has done so, and false once a disk is down or a
+// member is being repaired.
+Result<bool> WaitForChunkMoves(AdminClient& client) {
+  bool is_finished = false;
+  bool is_announced = false;
+  FAIRFS_RETURN_IF_ERROR(WaitForMap(client, [&](const ClusterStatus& status) {
+    const StripeHealth& stripes = status.stripes;
+    is_finished = !stripes.has_pending_moves && stripes.incomplete_member_count == 0;
+    if (is_finished || !AreAllDisksAndGroupsUsable(status.map) || stripes.degraded_count != 0 ||
+        !ListAwaitedDisks(status.map).empty())
+      return true;
+    if (stripes.incomplete_member_count != 0 && !std::exchange(is_announced, true))
+      fmt::print("Moving chunks; `fairfs status` shows how many bytes remain\n");
+    return false;
+  }));
+  return is_finished;
+}
+
 Result<void> Rebalance(AdminClient& client, const MaintenanceArguments& arguments) {
   if (!(arguments.tolerance_percent > 0 && arguments.tolerance_percent <= 100)) {
     return MakeError(ErrorCode::kInvalidArgument, "--tolerance {} is not in (0, 100]",
@@ -141,11 +160,13 @@ Result<void> Rebalance(AdminClient& client, const MaintenanceArguments& argument
     const std::vector<ChangeGroupRequest> moves =
         PlanMoves(*map, group_bytes, arguments.tolerance_percent / 100);
     if (moves.empty()) {
-      if (AreAllDisksAndGroupsUsable(*map)) break;
+      const Result<bool> is_finished = AreAllDisksAndGroupsUsable(*map) ? WaitForChunkMoves(client) : false;
+      FAIRFS_RETURN_IF_ERROR(is_finished);
+      if (*is_finished) break;
       recovery_deadline = std::min(recovery_deadline, std::chrono::steady_clock::now() + kRecoveryTimeout);
       if (std::chrono::steady_clock::now() >= recovery_deadline) {
         fmt::print(
-            "No further move is possible while a disk is down or a group is degraded; run the command again "
+            "No further move is possible while a disk is down or data is degraded; run the command again "
             "afterwards\n");
         return {};
       }

@@ -14,10 +14,13 @@ struct PlannedPiece {
 };
 
 // The data ranges of a sparse file are adjacent in their chunk, so one piece may serve many.
-std::vector<PlannedPiece> PlanPieces(const BaseMap& base, ByteRange range) {
+std::vector<PlannedPiece> PlanPieces(const BaseMap& base, std::span<const ByteRange> ranges) {
+  std::vector<ChunkExtent> extents;
+  for (const ByteRange range : ranges)
+    std::ranges::copy(base.MapFileRange(range), std::back_inserter(extents));
   std::vector<PlannedPiece> pieces;
   size_t extent_count = 0;
-  for (ChunkExtent rest : base.MapFileRange(range)) {
+  for (ChunkExtent rest : extents) {
     while (rest.length != 0) {
       if (pieces.empty() || pieces.back().chunk != rest.chunk ||
           rest.chunk_offset > pieces.back().range.end ||
@@ -46,9 +49,10 @@ struct RangeRead {
 
 }  // namespace
 
-BaseReader::Ticket BaseReader::Read(const std::shared_ptr<const BaseMap>& base, ByteRange range,
-                                    const StorageRequest& request, Callback<std::vector<BaseData>> done) {
-  std::vector<PlannedPiece> pieces = PlanPieces(*base, range);
+BaseReader::Ticket BaseReader::Read(const std::shared_ptr<const BaseMap>& base,
+                                    std::span<const ByteRange> ranges, const StorageRequest& request,
+                                    Callback<std::vector<BaseData>> done) {
+  std::vector<PlannedPiece> pieces = PlanPieces(*base, ranges);
   if (pieces.empty()) {
     executor_.Post([done = std::move(done)]() mutable { done(std::vector<BaseData>()); });
     return {};

@@ -129,7 +129,7 @@ void ChunkPrefetcher::AnnounceStridedReads(const HandleState& handle, Stream& st
       if (marker < extent.chunk_offset || marker >= extent.chunk_offset + extent.length) return;
       PrefetchChunkRequest hint = BuildHint(handle, stream, extent);
       hint.range = cell;
-      context_.bases.chunks().SendHint(base, std::move(hint));
+      context_.bases.chunks().SendHint(base, std::move(hint), /*is_own_read=*/false);
     });
   }
 }
@@ -154,7 +154,7 @@ void ChunkPrefetcher::AnnounceRange(const HandleState& handle, const Stream& str
   std::shared_ptr<const BaseMap> hint_base;
   PrefetchChunkRequest hint;
   const auto send_hint = [&] {
-    if (hint_base) context_.bases.chunks().SendHint(hint_base, hint);
+    if (hint_base) context_.bases.chunks().SendHint(hint_base, hint, /*is_own_read=*/true);
   };
   VisitExtents(range, [&](const auto& base, const ChunkExtent& extent) {
     if (hint_base && extent.chunk == hint.chunk && extent.chunk_offset == hint.range.end &&

@@ -1,5 +1,6 @@
 #include "client/chunk_reader.h"
 
+#include "common/checksum.h"
 #include "common/lifetime.h"
 #include "erasure/reed_solomon.h"
 
@@ -44,13 +45,22 @@ struct ChunkReader::PendingRead {
   Source target;
   std::vector<Source> others;  // Empty until the read needs them.
   std::string last_failure = "their disks are down";
+  bool may_use_run = true;
+  bool has_damaged_source = false;
+  // After a split, `piece` is one part. These are the data before it, and the ends of the later parts.
+  std::string earlier_data;
+  std::vector<uint64_t> later_ends;
 
   const ErasureCode& code() const { return piece.base->base().code; }
 };
 
 ChunkReader::ChunkReader(Executor& executor, Transport& transport, ClusterMapCache& map_cache,
-                         StorageClient& storage)
-    : executor_(executor), transport_(transport), map_cache_(map_cache), storage_(storage) {}
+                         StorageClient& storage, ReadAheadBudget budget)
+    : executor_(executor),
+      transport_(transport),
+      map_cache_(map_cache),
+      storage_(storage),
+      runs_(executor, map_cache, storage, std::move(budget)) {}
 
 ChunkReader::~ChunkReader() = default;
 
@@ -112,17 +122,21 @@ uint64_t ChunkReader::Read(ChunkPiece piece, StorageRequest request, Callback<Bu
   read.request.kind = RequestKind::kChunkRead;
   // A stream that pauses between its reads would end the run of its disk.
   read.request.may_be_paced = read.request.may_be_paced && read.request.streaming_unit == 0;
-  read.request.offset = read.piece.range.begin;
-  StartRead(read);
+  if (runs_.empty() || !runs_.JoinRun(DescribeRunReader(read))) StartRead(read);
   ScheduleCheck();
   return id;
 }
 
 void ChunkReader::Cancel(uint64_t read_id) {
-  if (const auto node = reads_.extract(read_id); !node.empty()) CancelRequests(*node.mapped());
+  const auto node = reads_.extract(read_id);
+  if (node.empty()) return;
+  CancelRequests(*node.mapped());
+  runs_.Cancel(node.mapped()->piece.chunk, read_id);
 }
 
-void ChunkReader::SendHint(const std::shared_ptr<const BaseMap>& base, PrefetchChunkRequest hint) {
+void ChunkReader::SendHint(const std::shared_ptr<const BaseMap>& base, PrefetchChunkRequest hint,
+                           bool is_own_read) {
+  if (is_own_read && !runs_.RecordAnnouncement(hint)) return;
   const CodeSet* set = FindSet(base->base(), hint.chunk);
   if (set == nullptr) return;
   // Returns true if a read would use the member.
@@ -135,15 +149,17 @@ void ChunkReader::SendHint(const std::shared_ptr<const BaseMap>& base, PrefetchC
     if (disks.empty() || !IsPromising(disks.front(), request.chunk)) return false;
     request.disk = disks.front();
     SendRequest(transport_, map_cache_.map().disks[request.disk.value].address, Lane::kData, request,
-                Buffer(), kHintTimeout, [this, base, request, may_repeat](const auto& reply) {
+                Buffer(), kHintTimeout, [this, base, request, may_repeat, is_own_read](const auto& reply) {
                   if (reply || reply.error().code != ErrorCode::kNotFound) return;
                   RecordAbsence(request.disk, request.chunk);
-                  if (may_repeat) SendHint(base, request);
+                  if (may_repeat) SendHint(base, request, is_own_read);
                 });
     return true;
   };
   if (send_to_member(hint.chunk.member_index, /*may_repeat=*/!hint.is_withdrawn)) return;
   const ErasureCode code = base->base().code;
+  // A run requests the whole range at once. Hints would only fill the sources' caches until then.
+  if (is_own_read && code.data_count > 1 && runs_.HasMemory()) return;
   for (uint8_t index = 0, count = 0; index < code.GetWidth() && count < code.data_count; ++index) {
     if (index != hint.chunk.member_index && send_to_member(index, /*may_repeat=*/false)) ++count;
   }
@@ -156,6 +172,9 @@ void ChunkReader::StartRead(PendingRead& read) {
     return FailRead(read);
   }
   read.set = *set;
+  read.request.offset = read.piece.range.begin;
+  read.others.clear();
+  read.has_damaged_source = false;
   read.target = DescribeSource(read, read.piece.chunk.member_index);
   AdvanceRead(read);
 }
@@ -173,9 +192,43 @@ ChunkReader::Source ChunkReader::DescribeSource(const PendingRead& read, uint8_t
   return source;
 }
 
+RunDecoder::Reader ChunkReader::DescribeRunReader(const PendingRead& read) {
+  const ChunkPiece& piece = read.piece;
+  return {read.id,
+          piece.chunk,
+          {piece.range.begin, std::min(piece.range.end, piece.base->GetChunkLength(piece.chunk))},
+          [this, id = read.id](std::optional<Buffer> data) {
+            const auto entry = reads_.find(id);
+            if (entry == reads_.end()) return;
+            entry->second->may_use_run = false;
+            data ? CompleteRead(*entry->second, std::move(*data)) : StartRead(*entry->second);
+          }};
+}
+
+bool ChunkReader::DecodeInRun(PendingRead& read) {
+  if (!std::exchange(read.may_use_run, false) || read.target.request_id != 0) return false;
+  const RunDecoder::Reader reader = DescribeRunReader(read);
+  if (runs_.JoinRun(reader)) return true;
+  std::vector<RunDecoder::Source> sources;
+  // A member that is being rebuilt is likely to lack the chunk.
+  for (const bool is_incomplete : {false, true}) {
+    for (uint8_t index = 0; index < read.code().GetWidth(); ++index) {
+      if (index == reader.chunk.member_index || read.set.members[index].is_incomplete != is_incomplete)
+        continue;
+      const Source source = DescribeSource(read, index);
+      if (source.data || (!source.disks.empty() && IsPromising(source.disks.front(), source.chunk)))
+        sources.push_back({source.chunk, source.data ? DiskId() : source.disks.front()});
+    }
+  }
+  // The only source of a copy streams without help.
+  const size_t count = read.code().data_count;
+  return count > 1 && sources.size() >= count &&
+         runs_.StartRun(reader, *read.piece.base, read.request, std::span(sources).first(count));
+}
+
 void ChunkReader::AdvanceRead(PendingRead& read) {
   Source& target = read.target;
-  if (target.data) return CompleteRead(read, std::move(*target.data));
+  if (target.data) return FinishPart(read, std::move(*target.data));
   const auto send_if = [&](Source& source, bool must_be_promising) {
     if (!source.data && source.request_id == 0 && !source.disks.empty() &&
         (!must_be_promising || IsPromising(source.disks.front(), source.chunk)))
@@ -185,6 +238,7 @@ void ChunkReader::AdvanceRead(PendingRead& read) {
   if (target.IsExpected() && read.others.empty()) return;
 
   if (read.others.empty()) {
+    if (DecodeInRun(read)) return;
     for (uint32_t index = 0; index < read.code().GetWidth(); ++index) {
       if (index != target.chunk.member_index) read.others.push_back(DescribeSource(read, index));
     }
@@ -194,6 +248,7 @@ void ChunkReader::AdvanceRead(PendingRead& read) {
   };
   if (is_enough([](const Source& source) { return source.data.has_value(); })) return DecodePiece(read);
   if (!target.IsPossible() && !is_enough(&Source::IsPossible)) {
+    if (read.has_damaged_source && target.length > kChecksumBlockSize) return SplitRead(read);
     // The remaining replies tell a loss from a temporary failure.
     for (Source& source : read.others) send_if(source, /*must_be_promising=*/false);
     const auto is_awaited = [](const Source& source) { return source.request_id != 0 && !source.is_late; };
@@ -241,6 +296,7 @@ void ChunkReader::HandleReply(PendingRead& read, Source& source, Result<StorageR
   } else if (code != ErrorCode::kUnavailable && code != ErrorCode::kIoError) {
     return CompleteRead(read, ForwardError(reply));
   }
+  read.has_damaged_source |= code == ErrorCode::kCorrupt;
   if (code == ErrorCode::kNotFound) RecordAbsence(source.request_disk, source.chunk);
   read.last_failure = std::move(reply.error().message);
   AdvanceRead(read);
@@ -255,7 +311,25 @@ void ChunkReader::DecodePiece(PendingRead& read) {
   const PieceRequest request{read.target.chunk.member_index, read.target.length};
   Result<std::vector<CodedPiece>> pieces = DecodePieces(read.code(), sources, {&request, 1});
   if (!pieces) return CompleteRead(read, ForwardError(pieces));
-  CompleteRead(read, std::move(pieces->front().data));
+  FinishPart(read, std::move(pieces->front().data));
+}
+
+void ChunkReader::SplitRead(PendingRead& read) {
+  CancelRequests(read);
+  ByteRange& range = read.piece.range;
+  read.later_ends.push_back(range.end);
+  range.end = range.begin + AlignUp(read.target.length / 2, kChecksumBlockSize);
+  StartRead(read);
+}
+
+void ChunkReader::FinishPart(PendingRead& read, Buffer data) {
+  if (read.later_ends.empty() && read.earlier_data.empty()) return CompleteRead(read, std::move(data));
+  read.earlier_data += data.view();
+  if (read.later_ends.empty()) return CompleteRead(read, Buffer::CopyFrom(read.earlier_data));
+  CancelRequests(read);
+  read.piece.range = {read.piece.range.end, read.later_ends.back()};
+  read.later_ends.pop_back();
+  StartRead(read);
 }
 
 // The piece is lost only if the set had the same members before the requests and after them.
@@ -266,10 +340,7 @@ void ChunkReader::FailRead(PendingRead& read) {
     if (entry == reads_.end()) return;
     PendingRead& read = *entry->second;
     const CodeSet* set = FindSet(read.piece.base->base(), read.piece.chunk);
-    if (set != nullptr && *set != read.set) {
-      read.others.clear();
-      return StartRead(read);
-    }
+    if (set != nullptr && *set != read.set) return StartRead(read);
     const auto is_lost = [&](const Source& source) {
       const auto has_lost_piece = [&](DiskId disk) {
         return std::ranges::count(source.lossy_disks, disk) != 0 || HasBeenDownForLong(disk);

@@ -3,8 +3,7 @@
 
 #include <map>
 
-#include "client/storage_client.h"
-#include "protocol/chunk_messages.h"
+#include "client/run_decoder.h"
 
 namespace fairfs {
 
@@ -19,18 +18,20 @@ class ChunkReader {
   // After a disk has been down for this long, a read that cannot do without it fails.
   static constexpr Duration kMaxDownTime = 30s;
 
-  ChunkReader(Executor& executor, Transport& transport, ClusterMapCache& map_cache, StorageClient& storage);
+  ChunkReader(Executor& executor, Transport& transport, ClusterMapCache& map_cache, StorageClient& storage,
+              ReadAheadBudget budget);
   ~ChunkReader();
 
   // Returns the bytes of `piece` up to the end of its chunk. `request` supplies the file, the capability, the
   // tag, the deadline and the source. Tries each member once. Fails with kCorrupt if too many have lost the
-  // piece, which also happens once the base is deleted, and with kUnavailable if another call may succeed.
-  // `done` runs in a later task.
+  // same block, which also happens once the base is deleted, and with kUnavailable if another call may
+  // succeed. `done` runs in a later task.
   uint64_t Read(ChunkPiece piece, StorageRequest request, Callback<Buffer> done);
   // The callback of the read is destroyed. Has no effect after the read has completed.
   void Cancel(uint64_t read_id);
   // Sends `hint`, which names a data chunk of `base`, to the disks that a read of its range would use now.
-  void SendHint(const std::shared_ptr<const BaseMap>& base, PrefetchChunkRequest hint);
+  // With `is_own_read`, this client will read all of that range, and may therefore decode it in one run.
+  void SendHint(const std::shared_ptr<const BaseMap>& base, PrefetchChunkRequest hint, bool is_own_read);
 
  private:
   struct PendingRead;
@@ -47,12 +48,18 @@ class ChunkReader {
 
   void StartRead(PendingRead& read);
   Source DescribeSource(const PendingRead& read, uint8_t member_index);
+  RunDecoder::Reader DescribeRunReader(const PendingRead& read);
+  // Returns true if a run will answer `read`.
+  bool DecodeInRun(PendingRead& read);
   // Completes `read`, or sends the requests that it needs now.
   void AdvanceRead(PendingRead& read);
 
   void ReadSource(PendingRead& read, Source& source);
   void HandleReply(PendingRead& read, Source& source, Result<StorageReply> reply);
   void DecodePiece(PendingRead& read);
+  // Continues with the first half of the piece, because the members may be damaged in different blocks.
+  void SplitRead(PendingRead& read);
+  void FinishPart(PendingRead& read, Buffer data);
   void FailRead(PendingRead& read);
   void CancelRequest(Source& source);
   void CancelRequests(PendingRead& read);
@@ -64,6 +71,7 @@ class ChunkReader {
   Transport& transport_;
   ClusterMapCache& map_cache_;
   StorageClient& storage_;
+  RunDecoder runs_;
   absl::btree_map<uint64_t, std::unique_ptr<PendingRead>> reads_;
   uint64_t last_read_id_ = 0;
   std::map<std::pair<DiskId, ChunkId>, TimePoint> absence_times_;  // Of recent kNotFound replies.

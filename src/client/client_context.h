@@ -56,9 +56,9 @@ struct ClientContext {
   Session session;
   LeaseClient leases;
   StorageClient storage;
-  BaseReader bases{executor, transport, map_cache, storage};
   // The data that read-ahead holds for all files. Its buffers may outlive this object.
   const std::shared_ptr<uint64_t> read_ahead_bytes = std::make_shared<uint64_t>();
+  BaseReader bases{executor, transport, map_cache, storage, {read_ahead_bytes, options.max_read_ahead_bytes}};
   std::map<FileId, std::shared_ptr<SharedFile>> open_files;
   // Destroyed first, so that the destruction of a file sends no request.
   ContentsLeases contents_leases{executor, transport, options};

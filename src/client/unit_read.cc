@@ -84,7 +84,12 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
       Advance();
     };
     if (!base_) return context_.PostResult<std::vector<BaseData>>(std::move(handle_data), {});
-    base_ticket_ = context_.bases.Read(base_, range_, request_, std::move(handle_data));
+    // The base may have lost bytes that a later write has replaced.
+    is_base_read_exact_ = group_reply_.has_value();
+    base_ticket_ = context_.bases.Read(
+        base_,
+        group_reply_ ? std::span<const ByteRange>(group_reply_->unwritten_ranges) : std::span(&range_, 1),
+        request_, std::move(handle_data));
   }
 
   // Only a base that is still in the layout afterwards has lost data.
@@ -181,6 +186,9 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
                            !base_ || base_->base().has_exact_holes));
     } else if (std::ranges::none_of(group_reply_->unwritten_ranges, is_in_base)) {
       Finish(std::move(*group_reply_));
+    } else if (base_data_ && base_data_->error().code == ErrorCode::kCorrupt && !is_base_read_exact_) {
+      base_data_.reset();
+      ReadBase();
     } else if (base_data_) {
       Finish(ForwardError(*base_data_));
     }
@@ -206,6 +214,7 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
   StorageCallback done_;                 // Null once the read has ended.
   uint64_t group_request_id_ = 0;
   BaseReader::Ticket base_ticket_;
+  bool is_base_read_exact_ = false;  // It asks only for the bytes that the group lacks.
   std::optional<StorageReply> group_reply_;
   std::optional<Result<std::vector<BaseData>>> base_data_;
   TimerId timer_ = 0;

@@ -127,6 +127,26 @@ Result<std::vector<CodedPiece>> DecodePieces(ErasureCode code, std::span<const C
   return results;
 }
 
+IncrementalDecoder::IncrementalDecoder(ErasureCode code, std::span<const uint8_t> source_indexes,
+                                       uint8_t target_index)
+    : tables_(code.data_count * kTableBytesPerCoefficient) {
+  std::vector<CodedPiece> sources;
+  for (const uint8_t index : source_indexes) sources.push_back({index});
+  const PieceRequest request{target_index};
+  FAIRFS_CHECK(ValidatePieces(code, sources, {&request, 1}));
+  std::vector<uint8_t> matrix = ComputeDecodingMatrix(code, sources, {&request, 1});
+  ec_init_tables(code.data_count, 1, matrix.data(), tables_.data());
+}
+
+void IncrementalDecoder::AddSource(size_t position, std::string_view data, std::span<char> output) {
+  const size_t source_count = tables_.size() / kTableBytesPerCoefficient;
+  FAIRFS_CHECK(position < source_count && data.size() <= output.size());
+  auto* result = reinterpret_cast<uint8_t*>(output.data());
+  ec_encode_data_update(static_cast<int>(data.size()), static_cast<int>(source_count), 1,
+                        static_cast<int>(position), tables_.data(),
+                        reinterpret_cast<uint8_t*>(const_cast<char*>(data.data())), &result);
+}
+
 Result<std::vector<CodedPiece>> RebuildPieces(ErasureCode code, std::span<const CodedPiece> sources,
                                               std::span<const PieceRequest> requests) {
   Result<std::vector<CodedPiece>> results = DecodePieces(code, sources, requests);

@@ -37,6 +37,19 @@ uint8_t GetParityCoefficient(uint32_t parity_index, uint32_t data_index);
 Result<std::vector<CodedPiece>> DecodePieces(ErasureCode code, std::span<const CodedPiece> sources,
                                              std::span<const PieceRequest> requests);
 
+// Decodes like DecodePieces, but takes one source at a time, so the caller need not keep them.
+class IncrementalDecoder {
+ public:
+  // Requires `code.data_count` different members as sources, and another one as the target.
+  IncrementalDecoder(ErasureCode code, std::span<const uint8_t> source_indexes, uint8_t target_index);
+
+  // Adds the part of source number `position` to `output`, which starts as zeros and is at least as long.
+  void AddSource(size_t position, std::string_view data, std::span<char> output);
+
+ private:
+  std::vector<uint8_t> tables_;
+};
+
 // Like DecodePieces, but adds checksums and then applies VerifyPieces. So if a bit flips anywhere in memory,
 // it fails, or the result no longer matches its checksums. It never gives wrong bytes a valid checksum.
 Result<std::vector<CodedPiece>> RebuildPieces(ErasureCode code, std::span<const CodedPiece> sources,

@@ -17,6 +17,21 @@ uint32_t CountUnavailableMembers(const ClusterMap& map, const CodeSet& set) {
                                [&](const CodeSetMember& member) { return !IsMemberAvailable(map, member); });
 }
 
+std::set<DiskId> ListAwaitedDisks(const ClusterMap& map) {
+  std::set<DiskId> disks;
+  for (const CodeSetTable& table : map.code_tables) {
+    for (const CodeSet& set : table.sets) {
+      if (!table.is_used || CountUnavailableMembers(map, set) <= table.code.parity_count) continue;
+      for (const CodeSetMember& member : set.members) {
+        for (const DiskId disk : member.ListHolders()) {
+          if (!map.disks[disk.value].is_up) disks.insert(disk);
+        }
+      }
+    }
+  }
+  return disks;
+}
+
 std::vector<uint32_t> CountHeldMembers(const ClusterMap& map) {
   std::vector<uint32_t> counts(map.disks.size());
   for (const CodeSetTable& table : map.code_tables) {

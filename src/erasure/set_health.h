@@ -1,6 +1,8 @@
 // What the cluster map says about the members of a code set.
 #pragma once
 
+#include <set>
+
 #include "protocol/cluster_map.h"
 
 namespace fairfs {
@@ -14,5 +16,7 @@ uint32_t CountUnavailableMembers(const ClusterMap& map, const CodeSet& set);
 
 // Returns, for each disk, the number of members of used tables whose chunks it may hold.
 std::vector<uint32_t> CountHeldMembers(const ClusterMap& map);
+// Returns the disks that are down and hold chunks of a set that lacks more members than its code tolerates.
+std::set<DiskId> ListAwaitedDisks(const ClusterMap& map);
 
 }  // namespace fairfs

@@ -248,12 +248,12 @@ void SegmentReader::ReadUnit(ByteRange range, PieceParts& parts, Callback<void> 
 Coroutine SegmentReader::ReadBase(std::shared_ptr<const BaseMap> base, PieceParts& parts,
                                   Callback<void> done) {
   const std::vector<ByteRange> needed = ClipRanges(parts.unwritten_ranges, base->base().range);
-  // The new base has all data of this one, so the bytes between those ranges are at most a piece.
   const ByteRange range{needed.front().begin, needed.back().end};
   Result<std::vector<BaseData>> read;
   for (uint32_t try_count = 1;; ++try_count) {
-    read = co_await AwaitCallback<std::vector<BaseData>>(
-        [&](auto resume) { context_.client().bases.Read(base, range, BuildRead(range), std::move(resume)); });
+    read = co_await AwaitCallback<std::vector<BaseData>>([&](auto resume) {
+      context_.client().bases.Read(base, needed, BuildRead(range), std::move(resume));
+    });
     if (read) break;
     if (!MayRetry(read.error(), try_count)) co_return done(ForwardError(read));
     co_await context_.Sleep(ComputeBackoff(context_.executor(), try_count, kFirstRetryDelay, kMaxRetryDelay));

@@ -65,6 +65,9 @@ struct SealChunkRequest {
 struct ReadChunkReply {
   ServiceReceipt receipt;
   std::vector<uint32_t> checksums;  // Of the payload, as the chunk's writer computed them.
+  // Of the chunk; sorted, and whole blocks. Their bytes and checksums are arbitrary. If they cover the piece,
+  // there is no payload.
+  std::vector<ByteRange> damaged_ranges;
 };
 
 // Reads a piece. Fails with kNotFound if the disk has no such chunk of `file`, and with kCorrupt on damage.
@@ -80,7 +83,8 @@ struct ReadChunkRequest {
   RequestTag tag;
   uint64_t offset = 0;
   uint32_t length = 0;
-  bool is_relayed = false;  // As in ObjectTarget.
+  bool is_relayed = false;      // As in ObjectTarget.
+  bool accepts_damage = false;  // The reply lists damaged blocks instead of failing.
 };
 
 inline constexpr Duration kMaxHintLeadTime = 2s;
@@ -106,6 +110,10 @@ struct ChunkSummary {
   uint64_t length = 0;
   uint64_t digest = 0;         // Of the data and the description.
   bool is_unreadable = false;  // Its index page is lost. Damage to its data shows only when that is read.
+  // A repair could not decode some of its blocks. The digest is then not that of the whole chunk.
+  bool has_lost_blocks = false;
+
+  bool IsWhole() const { return !is_unreadable && !has_lost_blocks; }
 
   friend bool operator==(const ChunkSummary&, const ChunkSummary&) = default;
 };
@@ -122,6 +130,7 @@ struct ListChunksRequest {
 
   DiskId disk;
   ChunkId first;
+  uint32_t max_count = UINT32_MAX;  // The server may lower it.
 };
 
 // Reads the chunk's description as kRepairJob, or verifies all of it as kScrubJob if `is_scrub`.

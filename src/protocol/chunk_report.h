@@ -47,6 +47,8 @@ struct ChunkReport {
   std::vector<StrayMember> stray_members;
   uint64_t repaired_bytes = 0;   // By this incarnation.
   uint64_t counted_version = 0;  // Of the map, before `stored_members` was counted.
+  // Each member has been compared with its set since the disk's start, unless a disk of that set is down.
+  bool is_audited = false;
 };
 
 // A stripe is here the chunks of one base in one code set. The counts are estimates from the disks' reports.
@@ -58,7 +60,10 @@ struct StripeHealth {
   uint64_t remaining_bytes = 0;  // That repairs and moves have yet to write.
   uint64_t repaired_bytes = 0;   // By the running storage servers.
   uint64_t incomplete_member_count = 0;
-  std::vector<MemberId> lossy_members;  // They have lost chunks although their sets have enough members.
+  // They have, or may have, lost chunks although their sets have enough members.
+  std::vector<MemberId> lossy_members;
+  bool has_pending_moves = false;     // A table has yet to be balanced for the present disks.
+  uint64_t unaudited_disk_count = 0;  // The other counts omit what these disks lack. See ChunkReport.
 };
 
 }  // namespace fairfs

@@ -39,7 +39,10 @@ void AddSetHealth(const ClusterMap& map, const ChunkDisks& disks, CodeSetId id, 
     if (repair != nullptr) {
       health.remaining_bytes += repair->missing_bytes;
       lost_count = std::max<uint64_t>(lost_count, repair->lost_count);
-      if (repair->lost_count != 0 && CountUnavailableMembers(map, set) <= table.code.parity_count)
+      // A loss counts only once a second pass has confirmed it.
+      const bool may_be_lossy =
+          repair->lost_count != 0 || (!member.is_incomplete && repair->missing_count != 0);
+      if (may_be_lossy && CountUnavailableMembers(map, set) <= table.code.parity_count)
         health.lossy_members.push_back(repair->id);
       if (!is_available || !member.is_incomplete) missing_counts.push_back(repair->missing_count);
     } else if (!is_available || member.is_incomplete) {
@@ -153,8 +156,14 @@ StripeHealth CodeSetController::GetHealth() const {
   for (const CodeSetTable& table : map_.code_tables) {
     for (uint32_t index = 0; table.is_used && index < table.sets.size(); ++index)
       AddSetHealth(map_, disks_, {table.id, index}, health);
+    health.has_pending_moves |= !builder_.IsBalanced(map_, table);
   }
-  for (const DiskInfo& disk : map_.disks) health.repaired_bytes += disks_.GetReport(disk.id).repaired_bytes;
+  const std::vector<uint32_t> member_counts = CountHeldMembers(map_);
+  for (const DiskInfo& disk : map_.disks) {
+    const ChunkReport& report = disks_.GetReport(disk.id);
+    health.repaired_bytes += report.repaired_bytes;
+    health.unaudited_disk_count += disk.is_up && member_counts[disk.id.value] != 0 && !report.is_audited;
+  }
   return health;
 }
 

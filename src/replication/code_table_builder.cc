@@ -131,6 +131,12 @@ void CodeTableBuilder::PlanTable(const CodeSetTable& table, CodeTableEditor& edi
   adaptations_.erase(table.id);
 }
 
+bool CodeTableBuilder::IsBalanced(const ClusterMap& map, const CodeSetTable& table) const {
+  const auto pool = pools_.find(table.pool);
+  return !table.is_used || (pool != pools_.end() && pool->second.map_version == map.version &&
+                            pool->second.digest == table.disk_digest);
+}
+
 bool CodeTableBuilder::StartMoves(std::vector<Move>& moves, CodeTableEditor& editor) {
   const ClusterMap& map = editor.map();
   bool is_waiting = false;

@@ -22,6 +22,8 @@ class CodeTableBuilder {
   // Returns the changes for one pool that has no code, or that has outgrown its default code.
   ClusterMapUpdate PlanDefaultCode(const ClusterMap& map);
   void PlanTable(const CodeSetTable& table, CodeTableEditor& editor);
+  // False while PlanTable may yet start a move in `table`.
+  bool IsBalanced(const ClusterMap& map, const CodeSetTable& table) const;
 
  private:
   struct PoolState {

@@ -103,9 +103,10 @@ Coroutine ChunkCollector::CollectFormerMember(MemberId id) {
     const ChunkSummary* copy = nullptr;
     if (member_chunks) {
       const auto found = std::ranges::lower_bound(*member_chunks, own.id, {}, &ChunkSummary::id);
-      if (found != member_chunks->end() && found->id == own.id && !found->is_unreadable) copy = &*found;
+      if (found != member_chunks->end() && found->id == own.id && found->IsWhole()) copy = &*found;
     }
-    if (copy != nullptr && copy->digest == own.digest && !member.is_incomplete) unneeded.push_back(own.id);
+    if (copy != nullptr && (copy->digest == own.digest || own.has_lost_blocks) && !member.is_incomplete)
+      unneeded.push_back(own.id);
     is_needed |= copy == nullptr && (member_chunks || !peers_.disk().map.disks[member.disk.value].is_up);
   }
   const auto former = former_members_.find(id);

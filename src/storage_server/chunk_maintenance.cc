@@ -46,8 +46,10 @@ ChunkReport ChunkMaintenance::BuildReport() const {
 }
 
 Coroutine ChunkMaintenance::CountChunks() {
+  std::set<ChunkId> damaged_chunks;
   while (!is_stopped_) {
     std::map<MemberId, StoredMember> members;
+    const std::set<ChunkId> known_chunks = std::exchange(damaged_chunks, {});
     const uint64_t map_version = disk_.map.version;
     Duration interval = kMinCountInterval;
     for (ChunkId cursor; !is_stopped_; interval += kCountIntervalPerPage) {
@@ -57,7 +59,10 @@ Coroutine ChunkMaintenance::CountChunks() {
         StoredMember& member = members.try_emplace(id, StoredMember{id}).first->second;
         ++member.chunk_count;
         member.byte_count += chunk.length;
-        if (chunk.is_unreadable) repairer_.RecordDamage(chunk.id);
+        if (chunk.IsWhole()) continue;
+        // The repairer retries by itself until the chunk is whole or its base is deleted.
+        damaged_chunks.insert(chunk.id);
+        if (!known_chunks.contains(chunk.id)) repairer_.RecordDamage(chunk.id);
       }
       if (page.size() < kCountPageSize) break;
       cursor = GetSuccessor(page.back().id);

@@ -52,26 +52,34 @@ Coroutine ChunkPeers::ReadDescription(CodeSet set, DiskId first_holder, ChunkId 
 }
 
 Coroutine ChunkPeers::ReadPiece(DiskId holder, ChunkId chunk, FileId file, ByteRange range,
-                                Callback<CodedPiece> done) {
+                                Callback<PartialPiece> done) {
   const TimePoint start_time = disk_.executor.GetTime();
   ReadChunkRequest request{.disk = holder,
                            .chunk = chunk,
                            .file = file,
                            .tag = {kRepairJob, disk_.executor.GetWallTime()},
                            .offset = range.begin,
-                           .length = static_cast<uint32_t>(range.end - range.begin)};
+                           .length = static_cast<uint32_t>(range.end - range.begin),
+                           .accepts_damage = true};
   while (true) {
     auto reply = co_await AwaitCallback<WithPayload<ReadChunkReply>>(
         [&](auto resume) { Send(request, std::move(resume)); });
     if (!reply) co_return done(ForwardError(reply));
     if (reply->body.receipt.is_admitted) {
-      // The codec would take the rest of a short piece for zeros.
-      if (reply->payload.size() != request.length) {
-        co_return done(MakeError(ErrorCode::kProtocolError, "disk {} sent {} bytes of {}, expected {}",
-                                 holder, reply->payload.size(), FormatChunkId(chunk), request.length));
+      PartialPiece piece{{chunk.member_index, std::move(reply->payload), std::move(reply->body.checksums)}};
+      for (const ByteRange damaged : reply->body.damaged_ranges) {
+        for (uint64_t offset = std::max(damaged.begin, range.begin);
+             offset < std::min(damaged.end, range.end); offset += kChecksumBlockSize)
+          piece.missing_blocks.set((offset - range.begin) / kChecksumBlockSize);
       }
-      co_return done(
-          CodedPiece{chunk.member_index, std::move(reply->payload), std::move(reply->body.checksums)});
+      // The codec would take the rest of a short piece for zeros.
+      if (const BlockSet blocks = ListBlocks(request.length);
+          piece.missing_blocks != blocks &&
+          (piece.coded.data.size() != request.length || piece.coded.checksums.size() != blocks.count())) {
+        co_return done(MakeError(ErrorCode::kProtocolError, "disk {} sent {} bytes of {}, expected {}",
+                                 holder, piece.coded.data.size(), FormatChunkId(chunk), request.length));
+      }
+      co_return done(std::move(piece));
     }
     co_await AwaitDelay(disk_.executor, reply->body.receipt.retry_delay);
     request.tag.client_wait = disk_.executor.GetTime() - start_time;

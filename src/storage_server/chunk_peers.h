@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "common/coroutine.h"
-#include "erasure/reed_solomon.h"
+#include "erasure/partial_piece.h"
 #include "protocol/chunk_repair_messages.h"
 #include "protocol/leader_client.h"
 #include "replication/group_context.h"
@@ -29,8 +29,9 @@ class ChunkPeers {
   // Tries each holder of each member of the set, and `first_holder` first.
   Coroutine ReadDescription(CodeSet set, DiskId first_holder, ChunkId first_chunk,
                             Callback<ChunkDescription> done);
-  // Reads as kRepairJob, and waits for its admission.
-  Coroutine ReadPiece(DiskId holder, ChunkId chunk, FileId file, ByteRange range, Callback<CodedPiece> done);
+  // Reads the intact blocks as kRepairJob, and waits for its admission.
+  Coroutine ReadPiece(DiskId holder, ChunkId chunk, FileId file, ByteRange range,
+                      Callback<PartialPiece> done);
   // Lets `holder` read `range` in one run, however the requests for its pieces interleave with others.
   void AnnounceRead(DiskId holder, const ChunkId& chunk, FileId file, ByteRange range);
   // Returns a state for each of `bases`, of which there may be any number.

@@ -13,6 +13,23 @@ constexpr Duration kMaxStallTime = 1s;
 
 ChunkStore& GetChunks(ServedDisk& disk) { return disk.engine()->GetStore().GetChunks(); }
 
+// Returns a callback that answers a read of a damaged piece with its intact blocks.
+ReplyCallback<ReadChunkRequest> AddSalvageOnDamage(ServedDisk& disk, const ReadChunkRequest& request,
+                                                   ReplyCallback<ReadChunkRequest> done) {
+  return [&disk, id = request.chunk, range = ByteRange{request.offset, request.offset + request.length},
+          job = request.tag.job, done = std::move(done)](Result<WithPayload<ReadChunkReply>> reply) mutable {
+    if (reply || reply.error().code != ErrorCode::kCorrupt || disk.replicas() == nullptr)
+      return done(std::move(reply));
+    disk.HandleChunkError(id, reply.error());
+    GetChunks(disk).SalvagePiece(
+        id, range, job, [done = std::move(done)](Result<SalvagedPiece> piece) mutable {
+          if (!piece) return done(ForwardError(piece));
+          done(WithPayload<ReadChunkReply>{
+              {{}, std::move(piece->checksums), std::move(piece->damaged_ranges)}, std::move(piece->data)});
+        });
+  };
+}
+
 }  // namespace
 
 ChunkReadService::ChunkReadService(Executor& executor, Transport& transport, Dispatcher& dispatcher,
@@ -76,13 +93,15 @@ void ChunkReadService::ReadChunk(const ReadChunkRequest& request, ReplyCallback<
     if (const auto deferral = disk.admission().Admit(tag, /*is_write=*/false, size))
       return done(WithPayload<ReadChunkReply>{{*deferral}});
   }
-  auto finish = [this, &disk, id = request.chunk, tag, size, start_time = executor_.GetTime(),
-                 done = std::move(done)](Result<WithPayload<ReadChunkReply>> reply) mutable {
-    if (!reply) disk.HandleChunkError(id, reply.error());
-    admitter_.FinishRequest(disk, tag, /*is_write=*/false, size, start_time,
-                            reply ? &reply->body.receipt : nullptr);
-    done(std::move(reply));
-  };
+  ReplyCallback<ReadChunkRequest> finish =
+      [this, &disk, id = request.chunk, tag, size, start_time = executor_.GetTime(),
+       done = std::move(done)](Result<WithPayload<ReadChunkReply>> reply) mutable {
+        if (!reply) disk.HandleChunkError(id, reply.error());
+        admitter_.FinishRequest(disk, tag, /*is_write=*/false, size, start_time,
+                                reply ? &reply->body.receipt : nullptr);
+        done(std::move(reply));
+      };
+  if (request.accepts_damage) finish = AddSalvageOnDamage(disk, request, std::move(finish));
   GetChunks(disk).PlanChunkRead(
       request.chunk, request.offset, request.length,
       [&disk, tag, finish = std::move(finish)](Result<ReadPlan> plan) mutable {

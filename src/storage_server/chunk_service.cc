@@ -33,7 +33,8 @@ ChunkService::ChunkService(Executor& executor, Dispatcher& dispatcher, RequestAd
   dispatcher.Register<ListChunksRequest>([this](const Peer&, const ListChunksRequest& request, auto done) {
     const Result<ServedDisk*> disk = find_disk_(request.disk);
     if (!disk) return done(ForwardError(disk));
-    done(ListChunksReply{GetChunks(**disk).ListChunks(request.first, kListPageSize)});
+    done(ListChunksReply{
+        GetChunks(**disk).ListChunks(request.first, std::min<size_t>(request.max_count, kListPageSize))});
   });
   dispatcher.Register<InspectChunkRequest>(
       [this](const Peer&, const InspectChunkRequest& request, auto done) {

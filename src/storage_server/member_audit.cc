@@ -19,7 +19,7 @@ Coroutine AuditMember(ChunkPeers& peers, MemberId member, CodeSet set, std::set<
   const auto is_intact = [&](BaseId base) {
     const std::optional<ChunkSummary> own =
         peers.GetLocalChunks().FindChunk({member.set, base, member.index});
-    return own && !own->is_unreadable && !damaged_bases.contains(base);
+    return own && own->IsWhole() && !damaged_bases.contains(base);
   };
   std::map<BaseId, MissingChunk> candidates;
   for (const BaseId base : damaged_bases) {
@@ -56,7 +56,8 @@ Coroutine AuditMember(ChunkPeers& peers, MemberId member, CodeSet set, std::set<
   if (!states) co_return done(ForwardError(states));
   for (size_t index = 0; index < bases.size(); ++index) {
     audit.is_conclusive &= (*states)[index] != BaseLiveness::kUnaudited;
-    if ((*states)[index] != BaseLiveness::kCommitted) continue;
+    // A base that has committed during the audit may have been listed before the local chunk was sealed.
+    if ((*states)[index] != BaseLiveness::kCommitted || is_intact(bases[index])) continue;
     const MissingChunk& candidate = candidates.at(bases[index]);
     // Small bases would otherwise make each routine audit report missing chunks.
     if (!set.members[member.index].is_incomplete) {

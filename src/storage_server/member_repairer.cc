@@ -3,25 +3,23 @@
 #include <spdlog/spdlog.h>
 
 #include "erasure/set_health.h"
-#include "storage_server/chunk_rebuilder.h"
 
 namespace fairfs {
 namespace {
 
 // Two chunks at once were slower, because they share their source disks (journal/chunk-repair.md).
 constexpr uint32_t kMaxStepCount = 1;
-// An old image that the leader has not recognized lacks chunks too.
-constexpr Duration kFirstAuditDelay = 5s;
-constexpr Duration kFirstAuditSpacing = 500ms;
 constexpr Duration kAuditInterval = 24h;
 constexpr Duration kMinRetryDelay = 200ms;
 constexpr Duration kMaxRetryDelay = 10s;
-constexpr Duration kMaxRecheckDelay = 10min;     // After a pass that has done all that it could.
+// After a pass that has done all that it could.
+constexpr Duration kMinRecheckDelay = 5s;
+constexpr Duration kMaxRecheckDelay = 10min;
 constexpr Duration kRetryDelayPerChunk = 100ms;  // A pass that fails for many chunks is expensive.
 // A repair that yields waits this many times as long as it has worked, so a stuck one cannot stop it.
 constexpr int kYieldFactor = 9;
 constexpr Duration kFirstYieldTime = 1s;
-constexpr Duration kUrgencyLifetime = 2s;
+constexpr Duration kLoadLifetime = 2s;
 constexpr size_t kMaxWaiterCount = 16;
 
 uint32_t CountOfflineHolders(const ClusterMap& map, const CodeSet& set) {
@@ -47,6 +45,7 @@ void MemberRepairer::Update() {
       if (table.sets[index].modified_version > known_version) FollowSet({table.id, index}, table.sets[index]);
     }
   }
+  has_read_map_ = true;
   for (auto& [id, member] : members_) {
     if (member.retry_delay == 0s) continue;
     const uint32_t count = CountOfflineHolders(peers_.disk().map, *FindCodeSet(peers_.disk().map, id.set));
@@ -68,7 +67,11 @@ void MemberRepairer::FollowSet(CodeSetId id, const CodeSet& set) {
     }
     const auto [entry, is_new] = members_.try_emplace(member_id);
     Member& member = entry->second;
-    if (is_new) member.audit_time = now + kFirstAuditDelay + members_.size() * kFirstAuditSpacing;
+    if (is_new) member.audit_time = now + kAuditInterval;
+    if (!has_read_map_) {
+      member.audit_time = now;
+      member.has_started_audit = member.has_finished_audit = member.has_listed_all = false;
+    }
     const bool is_invalidated =
         std::exchange(member.membership_version, set.membership_version) != set.membership_version;
     if (is_invalidated && member.pass) {
@@ -135,9 +138,11 @@ void MemberRepairer::StartSteps() {
                                 ? now >= member.audit_time && audit_pause_.expired()
                                 : pass->audit && pass->next_index < pass->audit->missing_chunks.size() &&
                                       (now >= member.resume_time || !ShouldYield(pass->set));
-      // Among equals an audit goes first, because it is short and may complete its member.
+      // Among equals an audit goes first, because it is short and may complete its member. The cluster's
+      // health is unknown until the first ones have run.
       const auto get_priority = [&](const auto& other) {
-        return std::pair(GetUrgency(other.first, other.second), other.second.pass == nullptr);
+        return std::tuple(!other.second.has_started_audit, GetUrgency(other.first, other.second),
+                          other.second.pass == nullptr);
       };
       if (is_ready && (next == members_.end() || get_priority(*entry) > get_priority(*next))) next = entry;
     }
@@ -154,6 +159,7 @@ void MemberRepairer::StartSteps() {
                                               .waiters = std::exchange(member.waiters, {}),
                                               .progress = {id, set.membership_version}});
     member.audit_time = now + kAuditInterval;
+    member.has_started_audit = true;
     RunAudit(id, member.pass);
   }
 }
@@ -170,11 +176,15 @@ Coroutine MemberRepairer::RunAudit(MemberId id, std::shared_ptr<Pass> pass) {
     ++pass->progress.missing_count;
     pass->progress.missing_bytes += missing.witnessed.length;
   }
-  if (const auto entry = members_.find(id);
-      entry != members_.end() && pass->progress.missing_count != 0 && ShouldYield(pass->set))
-    entry->second.resume_time = peers_.disk().executor.GetTime() + kFirstYieldTime;
+  if (const auto entry = members_.find(id); entry != members_.end() && entry->second.pass == pass) {
+    Member& member = entry->second;
+    member.has_finished_audit = true;
+    member.has_listed_all |= pass->audit->are_all_listed;
+    if (pass->progress.missing_count != 0 && ShouldYield(pass->set))
+      member.resume_time = peers_.disk().executor.GetTime() + kFirstYieldTime;
+  }
   co_await YieldTo(peers_.disk().executor);
-  FinishStep(id, pass);
+  FinishStep(id, pass, step_count_);
 }
 
 Coroutine MemberRepairer::RunRebuild(MemberId id, std::shared_ptr<Pass> pass) {
@@ -183,8 +193,18 @@ Coroutine MemberRepairer::RunRebuild(MemberId id, std::shared_ptr<Pass> pass) {
   const MissingChunk missing = pass->audit->missing_chunks[pass->next_index++];
   const BaseId base = missing.witnessed.id.base;
   ++pass->running_count;
+  uint32_t* counter = &step_count_;
+  // The sources read the next chunk while the end of this one is written.
+  const auto start_next_step = [&] {
+    if (sealing_count_ != 0 || ShouldYield(pass->set)) return;
+    --step_count_;
+    ++*(counter = &sealing_count_);
+    StartSteps();
+  };
+  UpdateDiskLoads();
   const Result<uint64_t> length = co_await AwaitCallback<uint64_t>([&](auto resume) {
-    RebuildChunk(peers_, run_in_background_, id, pass->set, missing, std::move(resume));
+    RebuildChunk({peers_, run_in_background_, repair_counts_}, id, pass->set, missing, start_next_step,
+                 std::move(resume));
   });
   if (length) {
     repaired_bytes_ += *length;
@@ -203,11 +223,11 @@ Coroutine MemberRepairer::RunRebuild(MemberId id, std::shared_ptr<Pass> pass) {
     entry->second.resume_time =
         executor.GetTime() + kYieldFactor * kMaxStepCount * (executor.GetTime() - start_time);
   co_await YieldTo(executor);
-  FinishStep(id, pass);
+  FinishStep(id, pass, *counter);
 }
 
-void MemberRepairer::FinishStep(MemberId id, const std::shared_ptr<Pass>& pass) {
-  --step_count_;
+void MemberRepairer::FinishStep(MemberId id, const std::shared_ptr<Pass>& pass, uint32_t& counter) {
+  --counter;
   --pass->running_count;
   const auto entry = members_.find(id);
   if (entry == members_.end() || entry->second.pass != pass) {
@@ -241,7 +261,7 @@ void MemberRepairer::FinishPass(Member& member, Pass& pass) {
         (pass.progress.state == RepairState::kComplete ? kMaxRecheckDelay : kMaxRetryDelay) +
         pass.progress.missing_count * kRetryDelayPerChunk;
     const Duration min_delay =
-        pass.progress.state == RepairState::kComplete ? kFirstAuditDelay : kMinRetryDelay;
+        pass.progress.state == RepairState::kComplete ? kMinRecheckDelay : kMinRetryDelay;
     member.retry_delay = std::clamp<Duration>(2 * member.retry_delay, min_delay, max_delay);
     member.audit_time = std::min(member.audit_time, peers_.disk().executor.GetTime() + member.retry_delay);
   }
@@ -254,24 +274,32 @@ void MemberRepairer::FinishPass(Member& member, Pass& pass) {
   member.pass.reset();
 }
 
-bool MemberRepairer::ShouldYield(const CodeSet& set) {
+void MemberRepairer::UpdateDiskLoads() {
   const ClusterMap& map = peers_.disk().map;
-  if (const TimePoint now = peers_.disk().executor.GetTime(); now >= urgency_expiry_time_) {
-    urgency_expiry_time_ = now + kUrgencyLifetime;
-    disk_urgencies_.clear();
-    for (const CodeSetTable& table : map.code_tables) {
-      for (const CodeSet& other : table.sets) {
-        const auto is_being_repaired = [&](const CodeSetMember& member) {
-          return member.is_incomplete && map.disks[member.disk.value].is_up;
-        };
-        if (std::ranges::none_of(other.members, is_being_repaired)) continue;
-        const uint32_t count = CountUnavailableMembers(map, other);
-        if (count > table.code.parity_count) continue;
-        for (const CodeSetMember& member : other.members)
-          disk_urgencies_[member.disk] = std::max(disk_urgencies_[member.disk], count);
+  const TimePoint now = peers_.disk().executor.GetTime();
+  if (now < load_expiry_time_) return;
+  load_expiry_time_ = now + kLoadLifetime;
+  disk_urgencies_.clear();
+  repair_counts_.clear();
+  const auto is_being_repaired = [&](const CodeSetMember& member) {
+    return member.is_incomplete && map.disks[member.disk.value].is_up;
+  };
+  for (const CodeSetTable& table : map.code_tables) {
+    for (const CodeSet& set : table.sets) {
+      if (std::ranges::none_of(set.members, is_being_repaired)) continue;
+      const uint32_t count = CountUnavailableMembers(map, set);
+      if (count > table.code.parity_count) continue;
+      for (const CodeSetMember& member : set.members) {
+        disk_urgencies_[member.disk] = std::max(disk_urgencies_[member.disk], count);
+        repair_counts_[member.disk] += count != 0;
       }
     }
   }
+}
+
+bool MemberRepairer::ShouldYield(const CodeSet& set) {
+  const ClusterMap& map = peers_.disk().map;
+  UpdateDiskLoads();
   const uint32_t own_count = CountUnavailableMembers(map, set);
   return std::ranges::any_of(set.members, [&](const CodeSetMember& member) {
     const auto urgency = disk_urgencies_.find(member.disk);
@@ -281,13 +309,17 @@ bool MemberRepairer::ShouldYield(const CodeSet& set) {
 
 void MemberRepairer::FillReport(ChunkReport& report) const {
   report.repaired_bytes = repaired_bytes_;
+  report.is_audited = has_read_map_;
   for (const auto& [id, member] : members_) {
+    const CodeSet& set = *FindCodeSet(peers_.disk().map, id.set);
+    report.is_audited &= member.has_listed_all ||
+                         (member.has_finished_audit && CountOfflineHolders(peers_.disk().map, set) != 0);
     std::optional<MemberRepair> repair = member.last_result;
     if (member.pass && member.pass->audit) {
       repair = member.pass->progress;
       repair->lost_count = member.last_result ? member.last_result->lost_count : 0;
     }
-    const bool is_incomplete = FindCodeSet(peers_.disk().map, id.set)->members[id.index].is_incomplete;
+    const bool is_incomplete = set.members[id.index].is_incomplete;
     if (repair && (is_incomplete ? repair->membership_version == member.membership_version
                                  : repair->missing_count != 0))
       report.repairs.push_back(*repair);

@@ -1,11 +1,11 @@
 // Keeps complete the members of code sets that one disk holds. See journal/chunk-repair.md.
 #pragma once
 
-#include "storage_server/member_audit.h"
+#include "storage_server/chunk_rebuilder.h"
 
 namespace fairfs {
 
-// Audits a member while the map has it as incomplete, after damage, soon after the start and daily, and
+// Audits a member while the map has it as incomplete, after damage, at the start and daily, and
 // rebuilds what it lacks. The sets that lack the most members go first.
 class MemberRepairer {
  public:
@@ -44,6 +44,10 @@ class MemberRepairer {
     std::shared_ptr<Pass> pass;
     std::optional<MemberRepair> last_result;
     std::set<BaseId> undecodable_bases;  // In the last pass.
+    // Since the start of the disk, which may be an old image that the leader has not recognized.
+    bool has_started_audit = true;
+    bool has_finished_audit = true;
+    bool has_listed_all = true;
     // For the next pass.
     std::set<BaseId> damaged_bases;
     std::vector<Callback<RepairMemberReply>> waiters;
@@ -55,8 +59,10 @@ class MemberRepairer {
   void StartSteps();
   Coroutine RunAudit(MemberId id, std::shared_ptr<Pass> pass);
   Coroutine RunRebuild(MemberId id, std::shared_ptr<Pass> pass);
-  void FinishStep(MemberId id, const std::shared_ptr<Pass>& pass);
+  // Decrements `counter`, which is one of the two counts of steps.
+  void FinishStep(MemberId id, const std::shared_ptr<Pass>& pass, uint32_t& counter);
   void FinishPass(Member& member, Pass& pass);
+  void UpdateDiskLoads();
   // True if a disk of the set also serves the repair of a set that lacks more members.
   bool ShouldYield(const CodeSet& set);
 
@@ -64,11 +70,14 @@ class MemberRepairer {
   const BackgroundRunner& run_in_background_;
   std::map<MemberId, Member> members_;
   std::map<CodeTableId, uint64_t> table_versions_;  // That `members_` reflects.
-  uint32_t step_count_ = 0;
+  bool has_read_map_ = false;
+  uint32_t step_count_ = 0;     // Audits, and rebuilds that still read their sources.
+  uint32_t sealing_count_ = 0;  // Rebuilds that only write.
   uint64_t repaired_bytes_ = 0;
   std::weak_ptr<void> audit_pause_;
   std::map<DiskId, uint32_t> disk_urgencies_;  // The most members that a repairable set of each disk lacks.
-  TimePoint urgency_expiry_time_;
+  RepairCounts repair_counts_;
+  TimePoint load_expiry_time_;  // Of the last two.
 };
 
 }  // namespace fairfs

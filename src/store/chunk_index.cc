@@ -14,6 +14,8 @@ ChunkId GetChunkId(const ObjectId& object) {
           static_cast<uint8_t>(object.segment)};
 }
 
+bool HasLossMark(const DirectoryEntry& entry) { return entry.data_end > kChunkLossMarkDistance; }
+
 // The versions of a chunk's extents are a hash of its checksums, so the digest of its object covers its
 // content.
 uint64_t ComputeDigest(const WriteRecord& record) {
@@ -44,19 +46,31 @@ Result<void> ValidatePieceRange(uint64_t offset, uint64_t length, uint64_t chunk
       length, kMaxPieceLength, kChecksumBlockSize, chunk_length);
 }
 
+bool HasLostPieces(const ChunkSeal& seal) { return std::ranges::any_of(seal.write.pieces, &Piece::is_lost); }
+
 Result<void> ApplyChunkSeal(ObjectIndex& objects, const Geometry& geometry, const ChunkSeal& seal) {
   const ObjectId& object = seal.write.object;
   std::vector<DiskRange> ranges;
   for (size_t index = 0; index < seal.addresses.size(); ++index) {
+    if (seal.write.pieces[index].is_lost()) continue;
     ranges.push_back({seal.addresses[index], seal.write.pieces[index].extent.length});
     if (!IsChunkObject(object) || !geometry.IsValidRange(ranges.back())) {
       return MakeError(ErrorCode::kCorrupt, "invalid group {} or address {} in the seal of a chunk",
                        object.group, seal.addresses[index]);
     }
   }
+  const bool is_partial = HasLostPieces(seal);
+  if (const ExtentMap* extents = is_partial ? objects.FindExtents(object) : nullptr) {
+    // At equal versions, data replaces the stored blocks and a lost piece does not.
+    WriteRecord write = seal.write;
+    extents->VisitExtents(0, kMaxFileSize, 1, [&](const StoredExtent& stored) {
+      for (Piece& piece : write.pieces) piece.extent.version = stored.version;
+    });
+    return objects.ApplyWrite(write, ranges);
+  }
   const auto& rows = objects.directory().rows();
-  if (const auto row = rows.find(object);
-      row != rows.end() && row->second.digest != ComputeDigest(seal.write))
+  if (const auto row = rows.find(object); row != rows.end() && !is_partial && !HasLossMark(row->second) &&
+                                          row->second.digest != ComputeDigest(seal.write))
     return MakeError(ErrorCode::kAlreadyExists, "{} exists with another content",
                      FormatChunkId(GetChunkId(object)));
   objects.DropObjects(object, object);
@@ -84,9 +98,10 @@ std::vector<ChunkSummary> ListChunkSummaries(const ObjectIndex& objects, const C
                        {{first.set.table, kMaxCodeSetCount - 1}, BaseId{UINT64_MAX}, UINT8_MAX}));
   for (; row != rows.end() && summaries.size() < max_count; ++row) {
     const DirectoryEntry& entry = row->second;
+    const uint64_t data_end = entry.data_end % kChunkLossMarkDistance;
     summaries.push_back({GetChunkId(row->first), FileId{entry.generation},
-                         entry.data_end - std::min(entry.data_end, kChunkDataOffset), entry.digest,
-                         entry.is_page_lost()});
+                         data_end - std::min(data_end, kChunkDataOffset), entry.digest, entry.is_page_lost(),
+                         HasLossMark(entry) || entry.damage == ObjectDamage::kLostPieces});
   }
   return summaries;
 }

@@ -10,6 +10,9 @@ namespace fairfs::store {
 // description at offset 0, and the data at kChunkDataOffset.
 inline constexpr GroupId kFirstChunkGroup{uint32_t{1} << 31};
 inline constexpr uint64_t kChunkDataOffset = kMiB;
+// A chunk with lost blocks has a lost piece this far above its last byte, also if it has kept its damaged
+// copy of them. The object's data end thus shows the loss, even without the index page.
+inline constexpr uint64_t kChunkLossMarkDistance = 4 * kMaxChunkLength;
 
 constexpr bool IsChunkObject(const ObjectId& object) { return object.group >= kFirstChunkGroup; }
 // Preserves the order. Requires `id.set.index` < kMaxCodeSetCount.
@@ -18,7 +21,9 @@ ObjectId GetChunkObject(const ChunkId& id);
 // Returns kInvalidArgument unless the range is a piece of a chunk of `chunk_length` bytes.
 Result<void> ValidatePieceRange(uint64_t offset, uint64_t length, uint64_t chunk_length);
 
-// Fails with kAlreadyExists if the chunk exists with another content.
+// Such a seal is merged into an existing chunk, whose page must be loaded.
+bool HasLostPieces(const ChunkSeal& seal);
+// Fails with kAlreadyExists if the chunk exists, whole, with another content.
 Result<void> ApplyChunkSeal(ObjectIndex& objects, const Geometry& geometry, const ChunkSeal& seal);
 void ApplyChunkDeletion(ObjectIndex& objects, const DeleteChunksRecord& record);
 

@@ -17,10 +17,20 @@ class ChunkWriter {
   // durability.
   virtual void WritePiece(uint64_t offset, Buffer data, std::vector<uint32_t> checksums,
                           Callback<void> done) = 0;
-  // Requires that WritePiece has been called for every byte. Makes the chunk durable and visible, atomically,
+  // Records that the data of `range`, which is aligned like a piece, cannot be recovered. Reads of it fail,
+  // unless a stored copy of the chunk has those blocks: the seal keeps them, as a read error may be
+  // transient.
+  virtual void MarkLost(ByteRange range) = 0;
+  // Requires that each byte is written or lost. Makes the chunk durable and visible, atomically,
   // and may be repeated. Replaces a stored chunk with the same content, which repairs damage, and fails with
   // kAlreadyExists if the content differs.
   virtual void Seal(Callback<void> done) = 0;
+};
+
+struct SalvagedPiece {
+  Buffer data;
+  std::vector<uint32_t> checksums;
+  std::vector<ByteRange> damaged_ranges;  // As in ReadChunkReply.
 };
 
 // A chunk exists from its seal until a DeleteChunksRecord. Reads fail with kNotFound if it is absent, and
@@ -43,6 +53,8 @@ class ChunkStore {
   // index.
   virtual void PlanChunkRead(const ChunkId& id, uint64_t offset, uint64_t length,
                              Callback<ReadPlan> done) = 0;
+  // Returns the blocks of a piece that are intact. It takes up to two reads for each unreadable block.
+  virtual void SalvagePiece(const ChunkId& id, ByteRange range, JobId job, Callback<SalvagedPiece> done) = 0;
   virtual void ReadDescription(const ChunkId& id, JobId job, Callback<ChunkDescription> done) = 0;
   // Reads and verifies the whole chunk as kScrubJob.
   virtual void ScrubChunk(const ChunkId& id, Callback<ChunkDescription> done) = 0;

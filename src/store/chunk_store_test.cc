@@ -271,6 +271,41 @@ TEST_F(ChunkStoreTest, UnreadableBlockFailsTheScrub) {
   EXPECT_FALSE(store->GetFailure());
 }
 
+TEST_F(ChunkStoreTest, UnreadableBlockIsSalvagedAroundAndKeptByASealThatLacksIt) {
+  ASSERT_OK(WriteChunk(chunk_));
+  device->SetFaultInjector([address = GetAddress(chunk_.id, kMiB) + 2 * kChecksumBlockSize](
+                               DiskOperation operation, uint64_t offset, uint64_t length) {
+    return operation == DiskOperation::kRead && offset <= address && address < offset + length;
+  });
+  const auto salvage_piece = [&] {
+    return WaitForResult<SalvagedPiece>(
+               executor,
+               [&](auto done) {
+                 GetChunks().SalvagePiece(chunk_.id, {kMiB, 2 * kMiB}, kRepairJob, std::move(done));
+               })
+        .value();
+  };
+  const ByteRange damaged{kMiB + 2 * kChecksumBlockSize, kMiB + 3 * kChecksumBlockSize};
+  EXPECT_EQ(salvage_piece().damaged_ranges, std::vector{damaged});
+
+  auto writer = GetChunks().CreateChunk(chunk_, kRepairJob, 0).value();
+  const uint64_t length = GetTestChunkLength(chunk_);
+  for (uint64_t offset = 0; offset < length; offset += kMiB)
+    writer->MarkLost({offset, std::min(offset + kMiB, length)});
+  ASSERT_OK(Seal(*writer));
+  writer.reset();
+  ASSERT_OK(Open());
+  device->SetFaultInjector(nullptr);
+  EXPECT_TRUE(GetChunks().FindChunk(chunk_.id)->has_lost_blocks);
+  EXPECT_EQ(GetChunks().FindChunk(chunk_.id)->length, length);
+  EXPECT_ERROR(ScrubChunk(chunk_.id), ErrorCode::kCorrupt);
+  EXPECT_OK(VerifyChunk(chunk_));
+
+  ASSERT_OK(WriteChunk(chunk_));
+  EXPECT_TRUE(GetChunks().FindChunk(chunk_.id)->IsWhole());
+  EXPECT_OK(ScrubChunk(chunk_.id));
+}
+
 TEST_F(ChunkStoreTest, LostIndexPageIsListedAndRepairedOnlyByTheSameContent) {
   ASSERT_OK(WriteChunk(chunk_));
   ASSERT_OK(Open());

@@ -37,7 +37,8 @@ class OpenChunk : public std::enable_shared_from_this<OpenChunk> {
         job_(job),
         stream_(stream),
         checksums_(DivideRoundingUp(length, kBlockSize)),
-        is_block_received_(checksums_.size()) {}
+        is_block_received_(checksums_.size()),
+        is_block_lost_(checksums_.size()) {}
 
   Result<void> ReserveSpace() {
     // The seal must still fit afterwards.
@@ -53,10 +54,16 @@ class OpenChunk : public std::enable_shared_from_this<OpenChunk> {
     if (Result<void> accepted = AcceptPiece(offset, data.view().substr(0, length), checksums); !accepted)
       return PostResult(std::move(done), std::move(accepted));
     WritePart(offset, std::move(data), std::move(done));
-    // The description follows the last piece on the disk, so it needs no seek now.
-    if (offset + length == length_)
-      WritePart(GetDescriptionOffset(), AlignForDevice(Buffer::CopyFrom(description_)),
-                [](const Result<void>&) {});
+    if (offset + length == length_) WriteDescription();
+  }
+
+  void MarkLost(ByteRange range) {
+    FAIRFS_CHECK(ValidatePieceRange(range.begin, range.end - range.begin, length_) && seal_waiters_.empty());
+    for (size_t index = range.begin / kBlockSize; index * kBlockSize < range.end; ++index) {
+      if (!is_block_received_[index]) is_block_lost_[index] = true;
+      is_block_received_[index] = true;
+    }
+    if (range.end == length_) WriteDescription();
   }
 
   void Seal(Callback<void> done) {
@@ -95,6 +102,12 @@ class OpenChunk : public std::enable_shared_from_this<OpenChunk> {
                  if (--pending_piece_count_ == 0 && !seal_waiters_.empty()) WriteSeal(shared_from_this());
                  PostResult(std::move(done), std::move(result));
                });
+  }
+
+  // It follows the last piece on the disk, so it needs no seek after that one.
+  void WriteDescription() {
+    WritePart(GetDescriptionOffset(), AlignForDevice(Buffer::CopyFrom(description_)),
+              [](const Result<void>&) {});
   }
 
   auto WaitForSpace() {
@@ -185,7 +198,22 @@ class OpenChunk : public std::enable_shared_from_this<OpenChunk> {
   ChunkSeal BuildSeal() const {
     ChunkSeal seal{{GetChunkObject(id_), file_.value}};
     AppendExtents(GetDescriptionOffset(), 0, description_.size(), ComputeBlockChecksums(description_), seal);
-    AppendExtents(0, kChunkDataOffset, length_, checksums_, seal);
+    const auto append_lost_piece = [&](uint64_t offset, uint64_t length) {
+      seal.write.pieces.push_back({{offset, length}});
+      seal.addresses.push_back(0);
+    };
+    for (uint64_t begin = 0, end = 0; begin < length_; begin = end) {
+      const auto first = is_block_lost_.begin() + begin / kBlockSize;
+      end = std::min(length_, begin + (std::find(first, is_block_lost_.end(), !*first) - first) * kBlockSize);
+      if (*first) {
+        end = std::min(end, begin + kMaxPieceLength);
+        append_lost_piece(kChunkDataOffset + begin, end - begin);
+      } else {
+        AppendExtents(begin, kChunkDataOffset + begin, end - begin,
+                      std::span(checksums_).subspan(begin / kBlockSize), seal);
+      }
+    }
+    if (HasLostPieces(seal)) append_lost_piece(kChunkLossMarkDistance + kChunkDataOffset + length_ - 1, 1);
     uint64_t hash = 0;
     for (const Piece& piece : seal.write.pieces) {
       for (const uint32_t checksum : piece.checksums) hash = MixBits(hash + checksum + 1);
@@ -250,6 +278,7 @@ class OpenChunk : public std::enable_shared_from_this<OpenChunk> {
   uint64_t allocated_length_ = 0;
   std::vector<uint32_t> checksums_;
   std::vector<bool> is_block_received_;
+  std::vector<bool> is_block_lost_;
   size_t pending_piece_count_ = 0;
   std::vector<Callback<void>> seal_waiters_;  // Not empty while the seal is in progress.
   std::optional<Result<void>> result_;        // That of the seal, or the first failure to write a piece.
@@ -263,6 +292,7 @@ class OpenChunkWriter final : public ChunkWriter {
                   Callback<void> done) override {
     chunk_->WritePiece(offset, std::move(data), checksums, std::move(done));
   }
+  void MarkLost(ByteRange range) override { chunk_->MarkLost(range); }
   void Seal(Callback<void> done) override { chunk_->Seal(std::move(done)); }
 
  private:

@@ -72,11 +72,11 @@ Result<void> ValidatePieces(const WriteRecord& record) {
 }
 
 Result<void> ValidateSeal(const ChunkSeal& seal) {
-  const auto is_stored = [](const Piece& piece) {
-    return !piece.checksums.empty() && piece.extent.length <= kMaxStripeUnit;
+  const auto is_valid = [](const Piece& piece) {
+    return !piece.extent.is_hole && piece.extent.length != 0 && piece.extent.length <= kMaxStripeUnit;
   };
   const std::vector<Piece>& pieces = seal.write.pieces;
-  if (pieces.empty() || pieces.size() != seal.addresses.size() || !std::ranges::all_of(pieces, is_stored)) {
+  if (pieces.empty() || pieces.size() != seal.addresses.size() || !std::ranges::all_of(pieces, is_valid)) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "the seal of a chunk has {} addresses for {} pieces, or a piece of invalid length",
                      seal.addresses.size(), pieces.size());

@@ -27,6 +27,8 @@ bool IsTruncationToZero(const Piece& piece) {
 const ObjectId* FindModifiedObject(const LogEntry& entry) {
   if (const auto* relocation = std::get_if<Relocation>(&entry)) return &relocation->object;
   if (const auto* external = std::get_if<ExternalRelocation>(&entry)) return &external->object;
+  if (const auto* seal = std::get_if<ChunkSeal>(&entry))
+    return HasLostPieces(*seal) ? &seal->write.object : nullptr;
   const auto* record = std::get_if<Record>(&entry);
   if (const auto* write = std::get_if<WriteRecord>(record)) return &write->object;
   if (const auto* discard = std::get_if<DiscardRecord>(record)) return &discard->object;

@@ -1,5 +1,6 @@
 #include "store/log_chunk_store.h"
 
+#include "common/checksum.h"
 #include "common/codec.h"
 #include "store/chunk_index.h"
 
@@ -76,6 +77,50 @@ Coroutine LogChunkStore::ReadExtents(JobId job, ReadPlan plan, Callback<std::str
   done(std::move(bytes));
 }
 
+Coroutine LogChunkStore::ReadIntactBlocks(ChunkId id, ByteRange range, JobId job,
+                                          Callback<SalvagedPiece> done) {
+  const Result<ReadPlan> plan = co_await AwaitCallback<ReadPlan>(
+      [&](auto resume) { PlanChunkRead(id, range.begin, range.end - range.begin, std::move(resume)); });
+  if (!plan) co_return done(ForwardError(plan));
+  std::string bytes(plan->length, '\0');
+  SalvagedPiece piece{.checksums = std::vector<uint32_t>(DivideRoundingUp(bytes.size(), kChecksumBlockSize))};
+  std::vector<bool> is_intact(piece.checksums.size());
+  // The extents of a chunk consist of whole blocks.
+  for (const PlannedExtent& planned : plan->extents) {
+    std::vector<ByteRange> parts(planned.is_lost() ? 0 : 1, ByteRange{0, planned.extent.length});
+    while (!parts.empty()) {
+      const auto [begin, end] = parts.back();
+      parts.pop_back();
+      const DiskRange blocks{planned.blocks.address + begin, end - begin};
+      const Result<Buffer> data = co_await AwaitCallback<Buffer>([&](auto resume) {
+        context_.store.scheduler->ScheduleRead(job, blocks, context_.store.lifetime.Guard(std::move(resume)));
+      });
+      if (!data && blocks.length > kChecksumBlockSize) {
+        const uint64_t middle = AlignUp(begin + blocks.length / 2, kChecksumBlockSize);
+        parts.push_back({middle, end});
+        parts.push_back({begin, middle});
+      }
+      for (uint64_t offset = begin; data && offset < end; offset += kChecksumBlockSize) {
+        const std::string_view block = data->view().substr(offset - begin, kChecksumBlockSize);
+        const uint64_t position = planned.extent.offset - plan->offset + offset;
+        const size_t index = position / kChecksumBlockSize;
+        block.copy(bytes.data() + position, block.size());
+        piece.checksums[index] = planned.checksums[offset / kChecksumBlockSize];
+        is_intact[index] = ComputeChecksum(block) == piece.checksums[index];
+        if (!is_intact[index]) context_.store.scheduler->InvalidateRange(blocks);
+      }
+    }
+  }
+  for (uint64_t offset = range.begin; offset < range.end; offset += kChecksumBlockSize) {
+    if (is_intact[(offset - range.begin) / kChecksumBlockSize]) continue;
+    if (piece.damaged_ranges.empty() || piece.damaged_ranges.back().end != offset)
+      piece.damaged_ranges.push_back({offset, offset});
+    piece.damaged_ranges.back().end = std::min(offset + kChecksumBlockSize, range.end);
+  }
+  if (std::count(is_intact.begin(), is_intact.end(), true) != 0) piece.data = Buffer::CopyFrom(bytes);
+  done(std::move(piece));
+}
+
 Coroutine LogChunkStore::InspectChunk(ChunkId id, JobId job, bool is_data_verified,
                                       Callback<ChunkDescription> done) {
   const Result<ChunkSummary> summary = GetSummary(id);
@@ -95,6 +140,8 @@ Coroutine LogChunkStore::InspectChunk(ChunkId id, JobId job, bool is_data_verifi
       co_return done(MakeError(ErrorCode::kCorrupt, "{}: {}", FormatChunkId(id), bytes.error().message));
     if (is_description) break;
   }
+  if (is_data_verified && summary->has_lost_blocks)
+    co_return done(MakeError(ErrorCode::kCorrupt, "{} has lost blocks", FormatChunkId(id)));
   Result<ChunkDescription> description = Decode<ChunkDescription>(*bytes);
   if (!description || description->id != id || description->file != summary->file ||
       ValidateChunkDescription(*description).value_or(UINT64_MAX) != summary->length) {

@@ -33,6 +33,22 @@ class BaseReadTest : public MigratedFileFixture {
     return max_latency;
   }
 
+  // Damages the block at `offset` of the file on the first `count` hard disks that have its bytes.
+  void CorruptCopies(uint64_t offset, size_t count, size_t skipped_count = 0) {
+    for (StorageHost& host : cluster_->storage_hosts()) {
+      MemoryImage& image = host.disks().front().image();
+      const size_t address = image.Read(0, image.GetSize()).view().find(data_.substr(offset, 64));
+      if (address == std::string::npos || count == 0) continue;
+      if (skipped_count != 0) {
+        --skipped_count;
+        continue;
+      }
+      image.Corrupt(address);
+      --count;
+    }
+    EXPECT_EQ(count, 0);
+  }
+
   std::string data_;
   std::map<MessageType, size_t> call_counts_;
 };
@@ -58,6 +74,51 @@ TEST_F(BaseReadTest, OverwritesTruncationsAndExtensionsLieOnTopOfTheBase) {
       if (step == 6) Migrate();
       ExpectContents(reader, data_);
     }
+  }
+}
+
+TEST_F(BaseReadTest, CopiesWithDifferentBadBlocksAreReadWithoutARepair) {
+  StartWithMigratedFile(/*seed=*/1, {1, 2});
+  dropped_type_ = InspectChunkRequest::kType;
+  for (size_t index = 0; index < 3; ++index) CorruptCopies(10000 + index * 20000, /*count=*/1, index);
+  ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+}
+
+TEST_F(BaseReadTest, LostBlockFailsOnlyItsOwnReadsAndOnlyUntilItIsOverwritten) {
+  StartWithMigratedFile(/*seed=*/1, {1, 2});
+  CorruptCopies(8 * kKiB, /*count=*/3);
+  const File file = Open(AddUser());
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_ERROR(Read(file, 0, kMiB), ErrorCode::kCorrupt);
+    EXPECT_TRUE(Read(file, 0, 8 * kKiB).value() == data_.substr(0, 8 * kKiB));
+    EXPECT_TRUE(Read(file, 12 * kKiB, kMiB).value() == data_.substr(12 * kKiB, kMiB));
+    RunFor(5s);
+  }
+  ASSERT_OK(Write(file, 8 * kKiB, data_.substr(8 * kKiB, 4 * kKiB)));
+  ExpectContents(file, data_);
+  Close(file);
+  Migrate();
+  ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+}
+
+TEST_F(BaseReadTest, StreamDecodesALostCellInOneRunAndSurvivesTheLossOfItsSource) {
+  for (const bool is_source_lost : {false, true}) {
+    StartWithMigratedFile();
+    const ClusterMap map = cluster_->GetStatus().value().map;
+    cluster_->storage_hosts()[0].Kill();
+    RunFor(3s);
+    // A read of the client asks for at most kReadSize bytes, so a longer request belongs to a run.
+    size_t run_request_count = 0;
+    cluster_->network().InterceptOutgoing([&](const InterceptedCall& call) {
+      if (call.request.type != ReadChunkRequest::kType || !call.host.starts_with("user")) return;
+      const auto request = DecodeMessage<ReadChunkRequest>(call.request.body).value();
+      if (request.length > kReadSize && run_request_count++ == 0 && is_source_lost)
+        cluster_->storage_hosts()[map.FindDisk(request.disk)->server.value].SetPaused(true);
+    });
+    EXPECT_LT(ReadSequentially(Open(AddUser(), /*is_writable=*/false)), is_source_lost ? 5s : 200ms);
+    EXPECT_GT(run_request_count, 0);
+    users_.clear();
+    cluster_.reset();
   }
 }
 

@@ -15,20 +15,21 @@ namespace {
 constexpr ErasureCode kCode{8, 2};
 constexpr uint64_t kChunkLength = 64 * kMiB;
 constexpr uint64_t kRunLength = 16 * kMiB;
-constexpr DiskId kLostDisk{0};
 
 struct Options {
   uint32_t server_count = 64;
   uint32_t disks_per_server = 24;
   uint32_t chunks_per_member = 2;
   double load_mib_s = 0;
+  DiskId lost_disk;
 };
 
 // A job of weight 1 streams from each disk that holds chunks, and another reads 4 KiB once a second.
 class Load {
  public:
-  Load(EncodedFiles& files, const ClusterMap& map, double mib_s) : files_(files), map_(map) {
-    std::set<DiskId> disks{kLostDisk};
+  Load(EncodedFiles& files, const ClusterMap& map, DiskId lost_disk, double mib_s)
+      : files_(files), map_(map) {
+    std::set<DiskId> disks{lost_disk};
     for (const EncodedFile& file : files.committed_files()) {
       for (const auto& [id, length] : BaseMap(file.attempt.base).ListChunks()) {
         const DiskId disk = FindCodeSet(map, id.set)->members[id.member_index].disk;
@@ -113,18 +114,19 @@ void RunModel(const Options& options) {
                                .checks_durability = false,
                                .erasure_code = kCode});
   const ClusterMap map = cluster.WaitUntilSettled().value().map;
+  FAIRFS_CHECK(options.lost_disk.value < map.disks.size());
   const CodeSetTable& table = *map.FindCodeTable(map.pools.front().code_table.value());
   // The narrowest layout whose segments hold a stripe, because idle replica groups only slow the simulation.
   EncodedFiles files(cluster,
                      {.geometry = {}, .is_zero_filled = true, .policy = LayoutPolicy{.stripe_count = 32}});
   uint64_t lost_bytes = 0;
   for (uint32_t index = 0; index < table.sets.size(); ++index) {
-    if (std::ranges::count(table.sets[index].members, kLostDisk, &CodeSetMember::disk) == 0) continue;
+    if (std::ranges::count(table.sets[index].members, options.lost_disk, &CodeSetMember::disk) == 0) continue;
     files.options().first_set = index;
     for (uint32_t count = 0; count < options.chunks_per_member; ++count, lost_bytes += kChunkLength)
       FAIRFS_CHECK(files.WriteFile(kCode.data_count * kChunkLength));
   }
-  Load load(files, map, options.load_mib_s);
+  Load load(files, map, options.lost_disk, options.load_mib_s);
   cluster.scheduler().RunFor(2s);
   fmt::print("{} disks, before the failure:\n", map.disks.size());
   load.PrintAndReset(2s);
@@ -135,10 +137,10 @@ void RunModel(const Options& options) {
       start_time = start_time.value_or(cluster.scheduler().GetTime());
   });
   // The next write takes the disk offline.
-  const DiskInfo& lost = *map.FindDisk(kLostDisk);
+  const DiskInfo& lost = *map.FindDisk(options.lost_disk);
   cluster.storage_hosts()[lost.server.value].disks()[lost.slot].FailNext(DiskOperation::kWrite);
-  std::ignore =
-      cluster.CallServer(lost.address, DeleteChunksRequest{kLostDisk, map.GetIdentity(), {BaseId{1}}});
+  std::ignore = cluster.CallServer(lost.address,
+                                   DeleteChunksRequest{options.lost_disk, map.GetIdentity(), {BaseId{1}}});
   const TimePoint failure_time = cluster.scheduler().GetTime();
   while (!start_time || cluster.GetStatus().value().stripes.incomplete_member_count != 0)
     cluster.scheduler().RunFor(100ms);
@@ -161,6 +163,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("--disks-per-server", options.disks_per_server)->check(CLI::Range(1, 256));
   app.add_option("--chunks-per-member", options.chunks_per_member)->check(CLI::Range(1, 100));
   app.add_option("--load", options.load_mib_s, "MiB/s that another job asks of each disk");
+  app.add_option("--lost-disk", options.lost_disk.value);
   CLI11_PARSE(app, argument_count, arguments);
   setvbuf(stdout, nullptr, _IOLBF, 0);
   spdlog::set_level(spdlog::level::off);

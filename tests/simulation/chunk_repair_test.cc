@@ -76,17 +76,19 @@ class ChunkRepairTest : public testing::Test {
     return true;
   }
 
-  // Waits until every member is complete and on a disk that is up.
+  // Waits until the status is healthy, and every member is complete and on a disk that is up.
   Result<void> WaitForRepair() {
     RunFor(3s);
     const auto is_repaired = [&] {
-      const ClusterMap map = GetMap();
-      return std::ranges::all_of(map.code_tables, [&](const CodeSetTable& table) {
-        return !table.is_used || std::ranges::all_of(table.sets, [&](const CodeSet& set) {
-          return CountUnavailableMembers(map, set) == 0 &&
-                 std::ranges::none_of(set.members, &CodeSetMember::is_incomplete);
-        });
-      });
+      const ClusterStatus status = cluster_->GetStatus().value();
+      const ClusterMap& map = status.map;
+      return status.stripes.unaudited_disk_count + status.stripes.degraded_count == 0 &&
+             std::ranges::all_of(map.code_tables, [&](const CodeSetTable& table) {
+               return !table.is_used || std::ranges::all_of(table.sets, [&](const CodeSet& set) {
+                 return CountUnavailableMembers(map, set) == 0 &&
+                        std::ranges::none_of(set.members, &CodeSetMember::is_incomplete);
+               });
+             });
     };
     if (!WaitUntil(is_repaired, 3min))
       return MakeError(ErrorCode::kDeadlineExceeded, "the repair has not ended");
@@ -95,6 +97,48 @@ class ChunkRepairTest : public testing::Test {
 
   bool WaitForCollection() {
     return WaitUntil([&] { return files_->CountSurplusChunks().value_or(-1) == 0; }, 3min);
+  }
+
+  // Returns the ranges that a chunk of the first file lacks on its member's disk, and checks its other bytes.
+  std::vector<ByteRange> ListDamagedRanges(const ChunkId& id) {
+    const EncodedFile& file = files_->committed_files().front();
+    const Buffer expected = files_->MakeChunk(BaseMap(file.attempt.base), id).data;
+    const ReadChunkRequest request{.disk = GetDisk(id),
+                                   .chunk = id,
+                                   .file = file.attempt.file,
+                                   .tag = {kRepairJob},
+                                   .length = static_cast<uint32_t>(expected.size()),
+                                   .accepts_damage = true};
+    const auto reply = cluster_->WaitForCallback<WithPayload<ReadChunkReply>>([&](auto done) {
+      SendRequest(files_->transport(), GetHost(id).GetAddress(), Lane::kData, request, Buffer(), 10s,
+                  std::move(done));
+    });
+    EXPECT_OK(reply);
+    if (!reply) return {};
+    std::string actual(reply->payload.view());
+    actual.resize(expected.size());
+    for (const auto [begin, end] : reply->body.damaged_ranges)
+      actual.replace(begin, end - begin, expected.view().substr(begin, end - begin));
+    EXPECT_TRUE(actual == expected.view());
+    return reply->body.damaged_ranges;
+  }
+
+  // Writes one stripe with chunks of 16 blocks, and returns three of its chunks.
+  std::vector<ChunkId> StartWithOneStripe() {
+    StartCluster(10, /*seed=*/1, {}, /*file_count=*/0);
+    files_->options().geometry = {64 * kKiB, 64 * kKiB, 64 * kKiB};
+    EXPECT_OK(files_->WriteFile(256 * kKiB));
+    RunFor(1s);
+    const ChunkId id = GetFirstChunk();
+    return {id, {id.set, id.base, 1}, {id.set, id.base, 2}};
+  }
+
+  void DrainChunk(const ChunkId& id) {
+    const DiskId disk = GetDisk(id);
+    StorageHost& host = GetHost(id);
+    ASSERT_OK(cluster_->SetDiskMode(disk, DiskMode::kDraining));
+    ASSERT_TRUE(WaitUntil([&] { return GetMap().FindDisk(disk)->mode == DiskMode::kRemoved; }, 1min));
+    host.Kill();
   }
 
   void InjectTransientFault(SimulatedHost& host);
@@ -189,9 +233,18 @@ TEST_F(ChunkRepairTest, RollbackThatTheLeaderCannotSeeIsFoundByTheFirstAudit) {
   is_silenced = false;
   host.disks()[0].ReplaceImage(image);
   host.Start();
-  RunFor(2s);
+  // The status is not healthy before the chunks are back, however long the audit takes.
+  bool is_audit_blocked = true;
+  on_call_ = [&](const InterceptedCall& call) {
+    if (is_audit_blocked && call.request.type == ListChunksRequest::kType)
+      std::exchange(call.done, {})(MakeError(ErrorCode::kOutcomeUnknown, "lost"));
+  };
+  RunFor(10s);
   EXPECT_ERROR(files_->CheckComplete(), ErrorCode::kNotFound);
-  RunFor(30s);
+  EXPECT_EQ(GetHealth().unaudited_disk_count, 1);
+  is_audit_blocked = false;
+  EXPECT_TRUE(
+      WaitUntil([&] { return GetHealth().unaudited_disk_count + GetHealth().degraded_count == 0; }, 15s));
   EXPECT_OK(files_->CheckComplete());
   files_.reset();
   cluster_.reset();
@@ -299,7 +352,9 @@ TEST_F(ChunkRepairTest, AddedDisksTakeTheirShareOfTheChunks) {
   host.CutPower();
   for (int count = 0; count < 12; ++count) ASSERT_OK(files_->WriteFile(500 * kKiB));
   WipeHost(host);
-  RunFor(40s);
+  RunFor(3s);
+  // This is what `fairfs rebalance` waits for.
+  ASSERT_TRUE(WaitUntil([&] { return !GetHealth().has_pending_moves; }, 1min));
   ASSERT_OK(WaitForRepair());
   const std::vector<uint32_t> counts = CountHeldMembers(GetMap());
   EXPECT_EQ(counts[drained.value], 0);
@@ -382,6 +437,75 @@ TEST_F(ChunkRepairTest, ReadStartsTheRepairAndThreeDamagedChunksAreReportedAsLos
   EXPECT_EQ(GetHealth().lost_count, 1);
   ASSERT_OK(files_->DeleteFile(files_->committed_files().front().name));
   EXPECT_TRUE(WaitUntil([&] { return GetHealth().lost_count == 0; }, 30s));
+}
+
+TEST_F(ChunkRepairTest, DrainsKeepEveryBlockButTheUndecodableOnes) {
+  const std::vector<ChunkId> chunks = StartWithOneStripe();
+  for (const ChunkId& id : chunks) CorruptChunk(id, 8 * kKiB);
+  CorruptChunk(chunks[0], 20 * kKiB);
+  for (const ChunkId& id : chunks) DrainChunk(id);
+  for (const ChunkId& id : chunks)
+    EXPECT_EQ(ListDamagedRanges(id), (std::vector<ByteRange>{{8 * kKiB, 12 * kKiB}}));
+  EXPECT_EQ(GetHealth().lost_count, 1);
+}
+
+TEST_F(ChunkRepairTest, WipesInTurnKeepEveryBlockButTheUndecodableOnes) {
+  const std::vector<ChunkId> chunks = StartWithOneStripe();
+  for (const ChunkId& id : chunks) CorruptChunk(id, 8 * kKiB);
+  for (const ChunkId& id : chunks) {
+    WipeHost(GetHost(id));
+    RunFor(20s);
+  }
+  for (const ChunkId& id : chunks)
+    EXPECT_EQ(ListDamagedRanges(id), (std::vector<ByteRange>{{8 * kKiB, 12 * kKiB}}));
+  EXPECT_EQ(GetHealth().lost_count, 1);
+}
+
+TEST_F(ChunkRepairTest, DamageToDifferentBlocksOfOnePieceIsRepaired) {
+  const ChunkId first = StartWithOneStripe().front();
+  for (uint8_t index = 0; index < kCode.GetWidth(); ++index)
+    CorruptChunk({first.set, first.base, index}, index / 2 * 8 * kKiB);
+  for (uint8_t index = 0; index < kCode.GetWidth(); ++index)
+    ListDamagedRanges({first.set, first.base, index});
+  RunFor(3s);
+  EXPECT_OK(files_->CheckComplete());
+  EXPECT_EQ(GetHealth().lost_count + GetHealth().degraded_count, 0);
+}
+
+TEST_F(ChunkRepairTest, RecordedLossSurvivesARestartAndEndsIfTheDamageWasTransient) {
+  const std::vector<ChunkId> chunks = StartWithOneStripe();
+  MemoryImage& image = GetHost(chunks[0]).disks()[0].image();
+  const Buffer intact = image.Read(0, image.GetSize());
+  const size_t address =
+      intact.view().find(files_->MakeChunk(BaseMap(files_->committed_files().front().attempt.base), chunks[0])
+                             .data.view()
+                             .substr(0, 64));
+  for (const ChunkId& id : chunks) CorruptChunk(id);
+  ListDamagedRanges(chunks[0]);
+  RunFor(3s);
+  for (StorageHost& host : cluster_->storage_hosts()) host.CutPower();
+  for (StorageHost& host : cluster_->storage_hosts()) host.Start();
+  RunFor(5s);
+  EXPECT_EQ(GetHealth().lost_count, 1);
+  EXPECT_EQ(GetHealth().lossy_members.size(), 3);
+
+  image.Write(address, intact.Slice(address, 4 * kKiB));
+  EXPECT_TRUE(WaitUntil([&] { return GetHealth().lost_count == 0; }, 3min));
+  EXPECT_OK(files_->CheckComplete());
+}
+
+TEST_F(ChunkRepairTest, BaseWithoutAnyIntactBlockStaysLostAfterDrains) {
+  StartCluster(10, /*seed=*/1, {}, /*file_count=*/0);
+  ASSERT_OK(files_->WriteFile(kKiB));
+  RunFor(1s);
+  const std::vector<ChunkSize> chunks = BaseMap(files_->committed_files().front().attempt.base).ListChunks();
+  for (const ChunkSize& chunk : chunks) CorruptChunk(chunk.id);
+  for (const ChunkSize& chunk : chunks) DrainChunk(chunk.id);
+  RunFor(1min);
+  EXPECT_EQ(GetHealth().lost_count, 1);
+  ASSERT_OK(files_->DeleteFile(files_->committed_files().front().name));
+  EXPECT_TRUE(WaitUntil([&] { return GetHealth().lost_count == 0; }, 2min));
+  EXPECT_TRUE(WaitForCollection());
 }
 
 TEST_F(ChunkRepairTest, ChunksThatArriveAfterTheirDeletionAreCollected) {
@@ -467,8 +591,7 @@ void ChunkRepairTest::RunRandomFaults(uint64_t seed) {
     }
     RunFor(5s);
     on_call_ = nullptr;
-    // The first audits after the last restart find the rollbacks that no log sequence shows.
-    RunFor(45s);
+    RunFor(20s);  // The longest transient fault.
     ASSERT_OK(WaitForRepair());
   }
   // A deletion waits for the file's replica groups, which may have lost both of their disks.

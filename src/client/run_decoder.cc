@@ -1,0 +1,224 @@
+#include "client/run_decoder.h"
+
+#include <cstring>
+
+#include "common/checksum.h"
+#include "common/lifetime.h"
+#include "erasure/reed_solomon.h"
+
+namespace fairfs {
+namespace {
+
+constexpr uint64_t kMaxRunLength = 16 * kMiB;
+constexpr size_t kMaxAnnouncementCount = 4096;
+constexpr Duration kIdleTimeout = 10s;  // Frees a finished run that nobody reads.
+
+}  // namespace
+
+struct RunDecoder::Run {
+  struct Request {
+    uint64_t id = 0;  // Zero once it is answered.
+    DiskId disk;
+    size_t source_index = 0;
+    uint64_t offset = 0;
+  };
+
+  ByteRange range;
+  Buffer data;
+  // A cell that is itself a source is copied.
+  std::optional<IncrementalDecoder> decoder;
+  size_t source_index = 0;
+  uint64_t starter_id = 0;
+  // The runs of later cells of the stripe. They have no requests, and finish or fail with this one.
+  std::vector<Key> dependent_keys;
+  std::vector<Request> requests;
+  size_t pending_count = 0;
+  std::vector<Reader> readers;
+  uint64_t served_bytes = 0;
+  bool is_end_served = false;
+  TimePoint use_time;
+  Lifetime lifetime;  // A paced reply arrives even after Cancel.
+
+  void AddReply(const Request& request, std::string_view payload) {
+    const std::span<char> output = std::span(data.data(), data.size()).subspan(request.offset - range.begin);
+    if (decoder) return decoder->AddSource(request.source_index, payload, output);
+    if (request.source_index == source_index) payload.copy(output.data(), output.size());
+  }
+};
+
+RunDecoder::~RunDecoder() = default;
+
+bool RunDecoder::HasMemory() const { return *budget_.used_bytes + kMaxRunLength <= budget_.max_bytes; }
+
+bool RunDecoder::RecordAnnouncement(const PrefetchChunkRequest& hint) {
+  ByteRange range = hint.range;
+  if (hint.is_withdrawn) {
+    TakeAnnouncedRange(hint.chunk, range.begin, range.end - range.begin);
+    return true;
+  }
+  if (FindRun(hint.chunk, range) != runs_.end()) return false;
+  if (const auto previous = announced_begins_.extract({hint.chunk, range.begin}))
+    range.begin = previous.mapped();
+  announced_begins_[announcement_order_.emplace_back(hint.chunk, range.end)] = range.begin;
+  if (announcement_order_.size() > kMaxAnnouncementCount) {
+    announced_begins_.erase(announcement_order_.front());
+    announcement_order_.pop_front();
+  }
+  return true;
+}
+
+ByteRange RunDecoder::TakeAnnouncedRange(const ChunkId& chunk, uint64_t offset, uint64_t max_length) {
+  const auto entry = announced_begins_.upper_bound({chunk, offset});
+  if (entry == announced_begins_.end() || entry->first.first != chunk ||
+      AlignDown(entry->second, kChecksumBlockSize) > offset)
+    return {offset, offset};
+  const ByteRange range{offset, std::min(entry->first.second, offset + max_length)};
+  entry->second = range.end;
+  if (range.end == entry->first.second) announced_begins_.erase(entry);
+  return range;
+}
+
+RunDecoder::RunMap::iterator RunDecoder::FindRun(const ChunkId& chunk, ByteRange range) {
+  const auto entry = runs_.lower_bound({chunk, range.end});
+  return entry != runs_.end() && entry->first.first == chunk && entry->second->range.begin <= range.begin
+             ? entry
+             : runs_.end();
+}
+
+bool RunDecoder::JoinRun(const Reader& reader) {
+  const auto entry = FindRun(reader.chunk, reader.range);
+  if (entry == runs_.end()) return false;
+  entry->second->readers.push_back(reader);
+  if (entry->second->pending_count == 0) ServeReaders(entry);
+  return true;
+}
+
+RunDecoder::Run& RunDecoder::AddRun(const ChunkId& chunk, ByteRange range, uint64_t length,
+                                    const BaseMap& base, std::span<const Source> sources) {
+  std::vector<uint8_t> source_indexes;
+  for (const Source& source : sources) source_indexes.push_back(source.chunk.member_index);
+  const auto run = std::make_shared<Run>(range, Buffer::Allocate(length));
+  run->source_index = std::ranges::find(source_indexes, chunk.member_index) - source_indexes.begin();
+  if (run->source_index == sources.size()) {
+    run->decoder.emplace(base.base().code, source_indexes, chunk.member_index);
+    std::memset(run->data.data(), 0, length);
+  }
+  *budget_.used_bytes += length;
+  return *(runs_[{chunk, range.end}] = run);
+}
+
+bool RunDecoder::StartRun(const Reader& reader, const BaseMap& base, StorageRequest request,
+                          std::span<const Source> sources) {
+  if (!HasMemory()) return false;
+  // The next cell of the chunk is a whole stripe further in the file.
+  const uint64_t cell_size = base.base().cell_size;
+  ByteRange range = TakeAnnouncedRange(reader.chunk, reader.range.begin,
+                                       std::min(kMaxRunLength, cell_size - reader.range.begin % cell_size));
+  const uint64_t aligned_end = AlignUp(range.end, kChecksumBlockSize);
+  range.end = std::min(aligned_end, base.GetChunkLength(reader.chunk));
+  const Key key(reader.chunk, range.end);
+  if (range.end <= reader.range.end || runs_.contains(key)) return false;
+
+  Run& run = AddRun(reader.chunk, range, aligned_end - range.begin, base, sources);
+  run.starter_id = reader.id;
+  for (ChunkId chunk = reader.chunk;
+       range.end - range.begin == cell_size && ++chunk.member_index < base.base().code.data_count;) {
+    const Key later_key(chunk, std::min(range.end, base.GetChunkLength(chunk)));
+    // Half of the memory stays free for the runs of other streams.
+    if (later_key.second <= range.begin || runs_.contains(later_key) ||
+        *budget_.used_bytes + cell_size > budget_.max_bytes / 2)
+      continue;
+    AddRun(chunk, {range.begin, later_key.second}, run.data.size(), base, sources).pending_count = 1;
+    run.dependent_keys.push_back(later_key);
+  }
+  run.readers.push_back(reader);
+  request.may_be_paced = false;  // The run waits for its slowest source anyway.
+  for (size_t index = 0; index < sources.size(); ++index) {
+    request.chunk = sources[index].chunk;
+    request.target.disk = sources[index].disk;
+    const uint64_t end = std::min(aligned_end, base.GetChunkLength(request.chunk));
+    for (request.offset = range.begin; request.offset < end; request.offset += kMaxPieceLength) {
+      request.length = std::min(kMaxPieceLength, end - request.offset);
+      auto handle_reply = [this, key, request_index = run.requests.size()](
+                              const StorageRequest&, const Result<StorageReply>& reply) {
+        HandleReply(key, request_index, reply);
+      };
+      const uint64_t id = storage_.Submit(request, run.lifetime.Guard(std::move(handle_reply)));
+      run.requests.push_back({id, request.target.disk, index, request.offset});
+    }
+  }
+  run.pending_count = run.requests.size();
+  ScheduleCheck();
+  return true;
+}
+
+void RunDecoder::Cancel(const ChunkId& chunk, uint64_t reader_id) {
+  for (auto entry = runs_.lower_bound({chunk, 0}); entry != runs_.end() && entry->first.first == chunk;) {
+    const Run& run = *entry->second;
+    entry = run.starter_id == reader_id && run.pending_count != 0 ? RemoveRun(entry) : std::next(entry);
+  }
+}
+
+void RunDecoder::HandleReply(const Key& key, size_t request_index, const Result<StorageReply>& reply) {
+  const auto entry = runs_.find(key);
+  Run& run = *entry->second;
+  Run::Request& request = run.requests[request_index];
+  request.id = 0;
+  if (!reply) {
+    RemoveRun(entry);
+    return;
+  }
+  run.AddReply(request, reply->payload.view());
+  for (const Key& dependent_key : run.dependent_keys)
+    runs_.at(dependent_key)->AddReply(request, reply->payload.view());
+  if (--run.pending_count != 0) return;
+  for (const Key& dependent_key : std::exchange(run.dependent_keys, {})) {
+    runs_.at(dependent_key)->pending_count = 0;
+    ServeReaders(runs_.find(dependent_key));
+  }
+  ServeReaders(entry);
+}
+
+void RunDecoder::ServeReaders(RunMap::iterator entry) {
+  Run& run = *entry->second;
+  for (Reader& reader : std::exchange(run.readers, {})) {
+    Buffer data = run.data.Slice(reader.range.begin - run.range.begin, reader.range.end - reader.range.begin);
+    run.served_bytes += data.size();
+    run.is_end_served |= reader.range.end == run.range.end;
+    executor_.Post([done = std::move(reader.done), data = std::move(data)] { done(data); });
+  }
+  run.use_time = executor_.GetTime();
+  // Unaligned reads share their first and last blocks.
+  if (run.served_bytes >= run.range.end - run.range.begin && run.is_end_served) RemoveRun(entry);
+}
+
+RunDecoder::RunMap::iterator RunDecoder::RemoveRun(RunMap::iterator entry) {
+  Run& run = *entry->second;
+  for (const Run::Request& request : run.requests) {
+    if (request.id != 0) storage_.Cancel(request.id);
+  }
+  for (Reader& reader : run.readers) executor_.Post([done = std::move(reader.done)] { done(std::nullopt); });
+  for (const Key& key : run.dependent_keys) RemoveRun(runs_.find(key));
+  *budget_.used_bytes -= run.data.size();
+  return runs_.erase(entry);
+}
+
+void RunDecoder::ScheduleCheck() {
+  if (runs_.empty() || std::exchange(is_check_scheduled_, true)) return;
+  executor_.ScheduleAfter(kDeadlineCheckInterval, [this] {
+    is_check_scheduled_ = false;
+    const auto is_late = [this](const Run::Request& request) {
+      return request.id != 0 &&
+             (!map_cache_.map().disks[request.disk.value].is_up || storage_.ShouldHedge(request.id));
+    };
+    for (auto entry = runs_.begin(); entry != runs_.end();) {
+      const Run& run = *entry->second;
+      const bool has_ended = run.pending_count == 0 ? executor_.GetTime() - run.use_time > kIdleTimeout
+                                                    : std::ranges::any_of(run.requests, is_late);
+      entry = has_ended ? RemoveRun(entry) : std::next(entry);
+    }
+    ScheduleCheck();
+  });
+}
+
+}  // namespace fairfs

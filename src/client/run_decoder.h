@@ -1,0 +1,79 @@
+// Decodes the announced part of a lost cell in one step, so that each source disk seeks once for it. See
+// journal/base-reads.md.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "client/storage_client.h"
+#include "protocol/chunk_messages.h"
+
+namespace fairfs {
+
+// The client's memory for data that no read has asked for yet.
+struct ReadAheadBudget {
+  std::shared_ptr<uint64_t> used_bytes;
+  uint64_t max_bytes = 0;
+};
+
+// A run adds each reply to its result and frees it, so it holds only the decoded bytes. That fixes its
+// sources, and it fails if one does, or is late. Its readers then decode their own pieces.
+class RunDecoder {
+ public:
+  struct Source {
+    ChunkId chunk;
+    DiskId disk;
+  };
+
+  struct Reader {
+    uint64_t id = 0;
+    ChunkId chunk;
+    ByteRange range;
+    std::function<void(std::optional<Buffer>)> done;  // Runs in a later task. Gets nothing if the run fails.
+  };
+
+  RunDecoder(Executor& executor, ClusterMapCache& map_cache, StorageClient& storage, ReadAheadBudget budget)
+      : executor_(executor), map_cache_(map_cache), storage_(storage), budget_(std::move(budget)) {}
+  ~RunDecoder();
+
+  bool empty() const { return runs_.empty(); }
+  bool HasMemory() const;
+  // Records that this client will read all of the hint's range. Returns false if a run has those bytes.
+  bool RecordAnnouncement(const PrefetchChunkRequest& hint);
+  // Returns false unless a run covers the reader's range.
+  bool JoinRun(const Reader& reader);
+  // Starts a run at the reader's range, and joins it. Returns false if too little is announced from there on,
+  // or if the memory is in use. `request` is as in ChunkReader::Read, and `sources` are enough to decode.
+  // The run of a whole cell also keeps or decodes the stripe's later cells, which its stream reads next.
+  bool StartRun(const Reader& reader, const BaseMap& base, StorageRequest request,
+                std::span<const Source> sources);
+  // Ends an unfinished run that the reader has started, because its requests refer to the reader's handle.
+  void Cancel(const ChunkId& chunk, uint64_t reader_id);
+
+ private:
+  struct Run;
+  using Key = std::pair<ChunkId, uint64_t>;  // The offset is the end of the range.
+  using RunMap = std::map<Key, std::shared_ptr<Run>>;
+
+  RunMap::iterator FindRun(const ChunkId& chunk, ByteRange range);
+  Run& AddRun(const ChunkId& chunk, ByteRange range, uint64_t length, const BaseMap& base,
+              std::span<const Source> sources);
+  // Removes and returns the announced bytes from `offset` on, but at most `max_length`.
+  ByteRange TakeAnnouncedRange(const ChunkId& chunk, uint64_t offset, uint64_t max_length);
+  void HandleReply(const Key& key, size_t request_index, const Result<StorageReply>& reply);
+  // Answers the readers of a finished run, and removes it once all its bytes have been read.
+  void ServeReaders(RunMap::iterator entry);
+  RunMap::iterator RemoveRun(RunMap::iterator entry);
+  void ScheduleCheck();
+
+  Executor& executor_;
+  ClusterMapCache& map_cache_;
+  StorageClient& storage_;
+  const ReadAheadBudget budget_;
+  std::map<Key, uint64_t> announced_begins_;
+  std::deque<Key> announcement_order_;  // Bounds the former.
+  RunMap runs_;
+  bool is_check_scheduled_ = false;
+};
+
+}  // namespace fairfs
