@@ -49,7 +49,7 @@ bool IsRetryAcrossTruncation(const Operation& write, const FileOperations& opera
          });
 }
 
-std::optional<Violation> CheckErrors(const FileOperations& operations) {
+std::optional<Violation> CheckErrors(const FileOperations& operations, const ErrorFilter& is_expected) {
   TimePoint earliest_unlink = TimePoint::max();
   TimePoint unlink_deadline = TimePoint::max();
   for (const Operation* operation : operations) {
@@ -75,6 +75,7 @@ std::optional<Violation> CheckErrors(const FileOperations& operations) {
                             *operation);
     }
     if (ClassifyError(code) == ErrorClass::kPermanent) {
+      if (is_expected && is_expected(*operation->error)) continue;
       return BuildViolation(ViolationKind::kUnexpectedError, "the error is not retryable", *operation);
     }
     if (operation->is_timeout_long && operation->end_time != TimePoint::max() &&
@@ -107,12 +108,13 @@ std::map<uint64_t, FileOperations> SplitByUnit(const FileOperations& operations)
   return units;
 }
 
-void CheckFile(const History& history, const FileOperations& operations, std::vector<Violation>& violations) {
+void CheckFile(const History& history, const FileOperations& operations, const ErrorFilter& is_expected,
+               std::vector<Violation>& violations) {
   const auto report = [&](std::optional<Violation> violation) {
     if (violation) violations.push_back(std::move(*violation));
     return violation.has_value();
   };
-  report(CheckErrors(operations));
+  report(CheckErrors(operations, is_expected));
   for (const Operation* operation : operations) {
     // The later checks assume that all data comes from a known write.
     if (operation->kind == OperationKind::kRead && report(CheckDataSources(history, *operation))) return;
@@ -125,11 +127,11 @@ void CheckFile(const History& history, const FileOperations& operations, std::ve
 
 }  // namespace
 
-std::vector<Violation> CheckHistory(const History& history) {
+std::vector<Violation> CheckHistory(const History& history, const ErrorFilter& is_expected) {
   std::map<uint32_t, FileOperations> files;
   for (const Operation& operation : history.operations()) files[operation.file].push_back(&operation);
   std::vector<Violation> violations;
-  for (const auto& [file, operations] : files) CheckFile(history, operations, violations);
+  for (const auto& [file, operations] : files) CheckFile(history, operations, is_expected, violations);
   return violations;
 }
 

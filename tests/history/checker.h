@@ -1,6 +1,7 @@
 // Verifies a history against the promises in docs/guarantees.md.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -25,7 +26,10 @@ struct Violation {
   std::string description;
 };
 
+// Returns true for a permanent error that the test's faults explain.
+using ErrorFilter = std::function<bool(const Error&)>;
+
 // Returns the violations in `history`: at most one for each unit, and a few for each file.
-std::vector<Violation> CheckHistory(const History& history);
+std::vector<Violation> CheckHistory(const History& history, const ErrorFilter& is_expected = {});
 
 }  // namespace fairfs

@@ -61,10 +61,13 @@ std::vector<MemoryImage> MakeBlankImages(StorageHost& host) {
   return {host.disks().size(), MemoryImage(host.disks().front().image().GetSize())};
 }
 
-// A disk with 48 members has audited them all within this time of its start.
-constexpr Duration kChunkAuditTime = 32s;
-
 bool HasChunks(const ClusterMap& map) { return std::ranges::any_of(map.code_tables, &CodeSetTable::is_used); }
+
+bool HasSingleParity(const ClusterMap& map) {
+  return std::ranges::any_of(map.code_tables, [](const CodeSetTable& table) {
+    return table.is_used && table.code.parity_count == 1;
+  });
+}
 
 }  // namespace
 
@@ -261,12 +264,13 @@ void FaultSchedule::BeginStaggeredRestart(StorageHost& host) {
 Result<void> FaultSchedule::DestroyCopy(FaultKind kind) {
   Result<ClusterStatus> status = cluster_.WaitUntilSettled();
   FAIRFS_RETURN_IF_ERROR(status);
-  // An old image that the leader has not recognized lacks chunks until the disk has audited its members.
-  const bool may_have_old_image =
-      std::ranges::any_of(std::array{kOldDisk, kForkedDisk, kDamagedTail, kLossDuringRepair, kCorruption},
-                          [&](FaultKind earlier) { return counts_[static_cast<size_t>(earlier)] != 0; });
-  if (may_have_old_image && HasChunks(status->map)) {
-    RunUntil([] { return false; }, kChunkAuditTime);
+  // A disk that has returned with an old image is one loss, and the status must show it until it is repaired.
+  const TimePoint deadline = cluster_.scheduler().GetTime() + 1min;
+  while (HasSingleParity(status->map) &&
+         status->stripes.unaudited_disk_count + status->stripes.degraded_count != 0) {
+    if (cluster_.scheduler().GetTime() > deadline)
+      return MakeError(ErrorCode::kDeadlineExceeded, "{} disks stay unaudited and {} stripes degraded",
+                       status->stripes.unaudited_disk_count, status->stripes.degraded_count);
     status = cluster_.WaitUntilSettled();
     FAIRFS_RETURN_IF_ERROR(status);
   }

@@ -56,8 +56,10 @@ void MigrationLoad::InterceptCall(const InterceptedCall& call) {
     request.claim.id = 1;
     call.request.body = Encode(request);
   }
-  if (call.request.type == ChangeGroupRequest::kType)
-    has_accepted_loss_ |= !Decode<ChangeGroupRequest>(call.request.body).value().replacement;
+  if (call.request.type == ChangeGroupRequest::kType) {
+    const auto request = Decode<ChangeGroupRequest>(call.request.body).value();
+    if (!request.lost_disks.empty()) abandoned_groups_.insert(request.group);
+  }
   if (call.request.type != CommitAttemptRequest::kType || !call.done) return;
   call.done = [this, done = std::move(call.done)](Result<Message> reply) mutable {
     commit_count_ += reply ? 1 : 0;
@@ -65,8 +67,11 @@ void MigrationLoad::InterceptCall(const InterceptedCall& call) {
   };
 }
 
-bool MigrationLoad::IsAcceptedLoss(std::string_view message) const {
-  return has_accepted_loss_ && message.find(" may have lost ") != std::string_view::npos;
+bool MigrationLoad::IsAcceptedLoss(const Error& error) const {
+  return error.code == ErrorCode::kCorrupt && std::ranges::any_of(abandoned_groups_, [&](GroupId group) {
+           return error.message.find(fmt::format("group {} may have lost a write", group)) !=
+                  std::string::npos;
+         });
 }
 
 Result<void> MigrationLoad::Start() {
@@ -126,15 +131,44 @@ Result<void> MigrationLoad::Finish() {
   if (!cluster_.scheduler().RunUntil([&] { return pending_count_ == 0; }, 120s))
     return MakeError(ErrorCode::kDeadlineExceeded, "{} migrations or appends make no progress",
                      pending_count_);
-  for (uint32_t file = 0; file <= log_file_; ++file) {
-    const Result<void> migrated = cluster_.MigrateFile(file);
-    if (migrated || migrated.error().code == ErrorCode::kNotFound || IsAcceptedLoss(migrated.error().message))
-      continue;
-    return MakeError(migrated.error().code, "file {} cannot migrate in a healthy cluster: {}", file,
-                     migrated.error().message);
+  for (uint32_t file = 0; file <= log_file_; ++file) FAIRFS_RETURN_IF_ERROR(MigrateIfReadable(file));
+  return CheckAppends();
+}
+
+Result<std::string> MigrationLoad::ReadUnits(FileHandle& handle, uint64_t begin,
+                                             std::vector<ByteRange>& lost_ranges) {
+  const auto attributes =
+      cluster_.WaitForCallback<FileAttributes>([&](auto done) { handle.Stat({}, std::move(done)); });
+  FAIRFS_RETURN_IF_ERROR(attributes);
+  std::string contents;
+  for (uint64_t offset = begin, end = 0; offset < attributes->size; offset = end) {
+    end = std::min(AlignDown(offset, kMinStripeUnit) + kMinStripeUnit, attributes->size);
+    std::string unit(end - offset, '\x55');
+    const Result<size_t> length =
+        cluster_.WaitForCallback<size_t>([&](auto done) { handle.Read(offset, unit, {}, std::move(done)); });
+    if (!length && !IsAcceptedLoss(length.error())) return ForwardError(length);
+    if (!length) lost_ranges.push_back({offset, end});
+    contents += length ? unit.substr(0, *length) : std::string(unit.size(), '\0');
   }
-  const Result<void> checked = CheckAppends();
-  return checked || IsAcceptedLoss(checked.error().message) ? Result<void>() : checked;
+  return contents;
+}
+
+Result<void> MigrationLoad::MigrateIfReadable(uint32_t file) {
+  const Result<void> migrated = cluster_.MigrateFile(file);
+  if (migrated || migrated.error().code == ErrorCode::kNotFound) return {};
+  std::vector<ByteRange> lost_ranges;
+  if (migrated.error().message.find(" may have lost ") != std::string::npos) {
+    const auto handle = cluster_.WaitForCallback<std::shared_ptr<FileHandle>>([&](auto done) {
+      appenders_.front()->core->Open({.path = MakeFilePath(file)}, /*write_behind_bytes=*/0, {},
+                                     std::move(done));
+    });
+    FAIRFS_RETURN_IF_ERROR(handle);
+    FAIRFS_RETURN_IF_ERROR(ReadUnits(**handle, 0, lost_ranges));
+    (*handle)->Close({}, [](const Result<void>&) {});
+  }
+  if (!lost_ranges.empty()) return {};
+  return MakeError(migrated.error().code, "file {} cannot migrate in a healthy cluster: {}", file,
+                   migrated.error().message);
 }
 
 // An append that has lost its lock may leave a gap of zeros.
@@ -148,11 +182,14 @@ Result<void> MigrationLoad::CheckAppends() {
     expected.resize(offset - kLogStart);
     expected += record;
   }
-  std::string actual(expected.size() + 1, '\x55');
-  const Result<size_t> length = cluster_.WaitForCallback<size_t>(
-      [&](auto done) { appenders_.front()->handle->Read(kLogStart, actual, {}, std::move(done)); });
-  FAIRFS_RETURN_IF_ERROR(length);
-  actual.resize(*length);
+  std::vector<ByteRange> lost_ranges;
+  const Result<std::string> contents = ReadUnits(*appenders_.front()->handle, kLogStart, lost_ranges);
+  FAIRFS_RETURN_IF_ERROR(contents);
+  const std::string& actual = *contents;
+  for (const auto [begin, end] : lost_ranges) {
+    if (end - kLogStart <= expected.size())
+      expected.replace(begin - kLogStart, end - begin, end - begin, '\0');
+  }
   if (actual == expected) return {};
   return MakeError(ErrorCode::kCorrupt, "the {} appended bytes read as {}, and differ at offset {}",
                    expected.size(), actual.size(),

@@ -1,6 +1,8 @@
 // Migrates the files of a random run all the time, beside clients that append to one more file.
 #pragma once
 
+#include <set>
+
 #include "simulation/simulated_cluster.h"
 
 namespace fairfs {
@@ -24,8 +26,9 @@ class MigrationLoad {
   Result<void> CheckNothingRemains();
 
   // After an administrator has accepted the loss of a group, its writes on top of a base give EIO, even if
-  // the remaining copy has them all (journal/retirement.md). Returns whether `message` is that error.
-  bool IsAcceptedLoss(std::string_view message) const;
+  // the remaining copy has them all (journal/retirement.md). Returns whether a read's `error` is that one,
+  // and names such a group.
+  bool IsAcceptedLoss(const Error& error) const;
 
   uint64_t commit_count() const { return commit_count_; }
 
@@ -35,6 +38,10 @@ class MigrationLoad {
   void InterceptCall(const InterceptedCall& call);
   void ScheduleMigration();
   void ScheduleAppend(Appender& appender);
+  // Reads from `begin` to the end. The units that IsAcceptedLoss explains are added to `lost_ranges`, as
+  // zeros.
+  Result<std::string> ReadUnits(FileHandle& handle, uint64_t begin, std::vector<ByteRange>& lost_ranges);
+  Result<void> MigrateIfReadable(uint32_t file);
   Result<void> CheckAppends();
 
   SimulatedCluster& cluster_;
@@ -48,7 +55,7 @@ class MigrationLoad {
   std::optional<Error> append_error_;
   size_t pending_count_ = 0;  // Of migrations and appends.
   uint64_t commit_count_ = 0;
-  bool has_accepted_loss_ = false;
+  std::set<GroupId> abandoned_groups_;  // An administrator has accepted their loss.
   bool is_stopped_ = false;
 };
 

@@ -15,6 +15,7 @@ class MigrationRestoreTest : public MigratedFileFixture {
 
   void Restore(const MemoryStoreImage& backup) {
     users_.clear();
+    ++restore_count_;
     RunFor(3s);  // A restore assumes at most two epochs for each second since the last one.
     ASSERT_OK(cluster_->RestoreMetadata(backup));
     dropped_type_.reset();
@@ -48,6 +49,7 @@ class MigrationRestoreTest : public MigratedFileFixture {
   }
 
   std::string data_ = MakeData(4 * kMiB + 1000, 1);
+  int restore_count_ = 0;
 };
 
 TEST_F(MigrationRestoreTest, BackupFromBeforeTheMigrationGivesTheDataBackTwice) {
@@ -206,6 +208,7 @@ TEST_F(MigrationRestoreTest, RandomChangesBetweenTheBackupAndTheRestore) {
        ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     StartCluster(seed);
+    restore_count_ = 0;
     Random& random = cluster_->random();
     data_ = MakeData(kMiB + 1, seed);
     PutFile(data_);
@@ -232,7 +235,7 @@ TEST_F(MigrationRestoreTest, RandomChangesBetweenTheBackupAndTheRestore) {
       const Result<std::string> part = Read(file, begin, end - begin);
       // These backups have no digests, so a hole can give an error after a second restore (OTHER11).
       EXPECT_TRUE(part ? *part == data_.substr(begin, end - begin)
-                       : is_hole && IsError(part, ErrorCode::kCorrupt))
+                       : is_hole && restore_count_ > 1 && IsError(part, ErrorCode::kCorrupt))
           << "offset " << begin;
     }
   }

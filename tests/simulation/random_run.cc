@@ -145,7 +145,8 @@ RunReport RunSimulation(uint64_t seed, const RunOptions& run) {
   Duration max_healthy_latency{};
   const Result<void> result =
       RunPhases(*cluster, mix, generator, faults, migration.get(), max_healthy_latency);
-  RunReport report{.violations = cluster->ListViolations(),
+  const auto is_expected = [&](const Error& error) { return migration && migration->IsAcceptedLoss(error); };
+  RunReport report{.violations = cluster->ListViolations(is_expected),
                    .digest = cluster->scheduler().digest(),
                    .operation_count = cluster->history().operations().size(),
                    .event_count = cluster->scheduler().event_count(),
@@ -153,10 +154,6 @@ RunReport RunSimulation(uint64_t seed, const RunOptions& run) {
                    .virtual_time = cluster->scheduler().GetTime().time_since_epoch(),
                    .max_healthy_latency = max_healthy_latency,
                    .fault_counts = faults.counts()};
-  if (migration)
-    std::erase_if(report.violations, [&](const std::string& text) {
-      return migration->IsAcceptedLoss(text) && text.starts_with("the error is not retryable");
-    });
   if (!result) report.violations.push_back(result.error().message);
   return report;
 }

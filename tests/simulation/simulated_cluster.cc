@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "erasure/set_health.h"
 #include "history/checker.h"
 #include "metadata/issued_numbers.h"
 #include "metadata/peer_messages.h"
@@ -195,14 +196,13 @@ void SimulatedCluster::AcceptLossOfDestroyedDisks(const ClusterStatus& status) {
     if (IsWaiting(map.disks, group) && std::ranges::any_of(ListHolders(group), is_destroyed))
       std::ignore = AcceptLoss(map, group.id);
   }
-  // A member that has ever lost records is no proof that a set is complete, so its repair waits too.
-  if (!context_.migration || status.stripes.incomplete_member_count == 0) return;
+  // As an administrator does: only for the disks that the status names. Their data must stay readable.
+  if (!context_.migration || !std::ranges::any_of(map.disks, &DiskInfo::has_lost_records)) return;
   std::vector<DiskId> destroyed_disks;
-  for (const DiskInfo& disk : map.disks) {
-    if (!existing_disks.contains(disk.id) && !disk.is_up) destroyed_disks.push_back(disk.id);
+  for (const DiskId disk : ListAwaitedDisks(map)) {
+    if (!existing_disks.contains(disk)) destroyed_disks.push_back(disk);
   }
-  if (!destroyed_disks.empty() && std::ranges::any_of(map.disks, &DiskInfo::has_lost_records))
-    std::ignore = AcceptChunkLoss(destroyed_disks);
+  if (!destroyed_disks.empty()) std::ignore = AcceptChunkLoss(destroyed_disks);
 }
 
 Result<void> SimulatedCluster::CreateFile(uint32_t file, const std::optional<LayoutPolicy>& policy) {
@@ -341,10 +341,10 @@ Result<void> SimulatedCluster::CheckReplicasAreEqual(const ClusterMap& map) {
   return {};
 }
 
-std::vector<std::string> SimulatedCluster::ListViolations() const {
+std::vector<std::string> SimulatedCluster::ListViolations(const ErrorFilter& is_expected) const {
   std::vector<std::string> descriptions;
   if (durability_violation_) descriptions.push_back(*durability_violation_);
-  for (Violation& violation : CheckHistory(history_))
+  for (Violation& violation : CheckHistory(history_, is_expected))
     descriptions.push_back(std::move(violation.description));
   return descriptions;
 }

@@ -92,7 +92,7 @@ class SimulatedCluster {
   // Requires a settled cluster with no operation in progress.
   Result<void> CheckReplicasAreEqual(const ClusterMap& map);
   // Returns the violations of the history, and acknowledgements of writes that were not on two servers.
-  std::vector<std::string> ListViolations() const;
+  std::vector<std::string> ListViolations(const std::function<bool(const Error&)>& is_expected = {}) const;
 
  private:
   template <typename Request>
