@@ -41,7 +41,7 @@ class BasePlanter {
       });
     };
     write_byte(0);
-    const uint64_t segment_size = Call(GetLastSegmentsRequest{.file = file}).segment_size;
+    const SegmentSize segment_size = Call(GetLastSegmentsRequest{.file = file}).segment_size;
     const auto last_index = static_cast<uint32_t>(GetSegmentIndex(size - 1, segment_size));
     for (uint32_t index = 0; index <= last_index; ++index)
       write_byte(std::min(GetSegmentRange(index, segment_size).end, size) - 1);

@@ -24,6 +24,8 @@ struct BenchmarkOptions {
   uint32_t thread_count = 4;
   uint32_t request_count = 1024;  // In flight.
   uint32_t disks_per_server = 1;
+  uint32_t flash_per_server = 0;
+  uint64_t checkpoint_file_mib = 2;
   double duration_s = 3;
 };
 
@@ -64,8 +66,26 @@ OpenRequest MakeCreate(std::string path) {
   return {.path = {.path = std::move(path)}, .is_writable = true, .create = true};
 }
 
-GetSegmentsRequest MakeAllocation(const OpenReply& open) {
-  return {.file = open.file.capability.file, .handle = open.handle, .first_index = 1, .allocate = true};
+// Allocates the segments after the first that a file of `size` bytes needs.
+GetSegmentsRequest MakeAllocation(const OpenReply& open, uint64_t size = 2 * kMiB) {
+  return {.file = open.file.capability.file,
+          .handle = open.handle,
+          .first_index = 1,
+          .count = static_cast<uint32_t>(GetSegmentIndex(size - 1, open.file.segment_size)),
+          .allocate = true};
+}
+
+void CreateAllocateAndClose(RetryingClient& client, std::string path, uint64_t size, Task done) {
+  CallOrAbort(client, MakeCreate(std::move(path)),
+              [&client, size, done = std::move(done)](const OpenReply& open) mutable {
+                const CloseRequest close{
+                    .file = open.file.capability.file, .handle = open.handle, .report = {.data_end = size}};
+                CallOrAbort(client, MakeAllocation(open, size),
+                            [&client, close, done = std::move(done)](const FileView&) mutable {
+                              CallOrAbort(client, close,
+                                          [done = std::move(done)](EmptyReply) mutable { done(); });
+                            });
+              });
 }
 
 std::string GetFilePath(uint64_t index) { return fmt::format("d{}/file.{}", index % kDirectoryCount, index); }
@@ -231,17 +251,8 @@ class Benchmark {
   void MeasureAllocation() {
     Load load =
         MakeSaturatingLoad("create+allocate+close", [this](RetryingClient& client, uint64_t, Task done) {
-          CallOrAbort(client, MakeCreate(GetFilePath(file_count_++)),
-                      [&client, done = std::move(done)](const OpenReply& open) mutable {
-                        const CloseRequest close{.file = open.file.capability.file,
-                                                 .handle = open.handle,
-                                                 .report = {.data_end = 2 * kMiB}};
-                        CallOrAbort(client, MakeAllocation(open),
-                                    [&client, close, done = std::move(done)](const FileView&) mutable {
-                                      CallOrAbort(client, close,
-                                                  [done = std::move(done)](EmptyReply) mutable { done(); });
-                                    });
-                      });
+          CreateAllocateAndClose(client, GetFilePath(file_count_++), options_.checkpoint_file_mib * kMiB,
+                                 std::move(done));
         });
     load.end_index = kCheckpointFileCount;
     load.duration = 20s;
@@ -373,8 +384,11 @@ class Benchmark {
   RetryingClient client_{*loop_, loop_->CreateTransport({}), addresses_, 2s};
   const std::unique_ptr<EventLoop> storage_loop_ = EventLoop::Create();
   const std::unique_ptr<Transport> storage_transport_ = storage_loop_->CreateTransport({});
-  FakeStorage storage_{*storage_loop_, *storage_transport_, cluster_.host() + ":0",
-                       addresses_,     kStorageServerCount, options_.disks_per_server};
+  FakeStorage storage_{*storage_loop_,
+                       *storage_transport_,
+                       cluster_.host() + ":0",
+                       addresses_,
+                       {kStorageServerCount, options_.disks_per_server, options_.flash_per_server}};
   std::thread storage_thread_;
   pid_t leader_pid_ = 0;  // At the start of the phase.
   std::atomic<uint64_t> file_count_ = 0;
@@ -396,6 +410,9 @@ int main(int argument_count, char** arguments) {
   app.add_option("--threads", options.thread_count)->check(CLI::Range(1, 64));
   app.add_option("--requests", options.request_count, "Operations in flight")->check(CLI::Range(64, 16384));
   app.add_option("--disks-per-server", options.disks_per_server)->check(CLI::Range(1, 256));
+  app.add_option("--flash-per-server", options.flash_per_server)->check(CLI::Range(0, 16));
+  app.add_option("--file-mib", options.checkpoint_file_mib, "Size of the files of the allocate phase")
+      ->check(CLI::Range(2, 65536));
   app.add_option("--seconds", options.duration_s, "Duration of a timed load")->check(CLI::Range(0.1, 3600.0));
   CLI11_PARSE(app, argument_count, arguments);
 

@@ -90,7 +90,7 @@ class ScaleModel {
                          {kDiskBytesPerSecond / (size_.slow_server_count ? kRegionDataDivisor : 1)});
     }
     executor_.RunFor(5s);
-    segment_size_ = ChooseSegmentSize(cluster_.shards().front().map(), {});
+    segment_size_ = ChooseSegmentSize(cluster_.shards().front().map(), {}).GetFullLength();
     const double idle_memory_mib = GetPeakMemoryMib() / size_.server_count;
     for (uint32_t index = 0; index < size_.writer_count + size_.reader_count; ++index) StartNode(index);
     executor_.RunFor(5s);

@@ -1,7 +1,5 @@
 #include "client/layout_cache.h"
 
-#include <bit>
-
 #include "protocol/migration.h"
 #include "protocol/retirement.h"
 
@@ -26,9 +24,9 @@ bool IsValidLayout(const SegmentLayout& layout) {
 }  // namespace
 
 Result<void> ValidateFileView(const FileView& view) {
-  if (!std::has_single_bit(view.segment_size) || view.segment_size <= kFirstSegmentSize) {
+  if (!view.segment_size.IsValid()) {
     return MakeError(ErrorCode::kProtocolError, "file {} has invalid segment_size {}", view.attributes.inode,
-                     view.segment_size);
+                     view.segment_size.bits);
   }
   const auto invalid = std::ranges::find_if_not(view.segments, IsValidLayout);
   if (invalid == view.segments.end()) return {};

@@ -24,10 +24,10 @@ struct LayoutDemand {
 // Has at most one request in flight.
 class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
  public:
-  LayoutCache(ClientContext& context, uint64_t segment_size)
+  LayoutCache(ClientContext& context, SegmentSize segment_size)
       : context_(context), segment_size_(segment_size) {}
 
-  uint64_t segment_size() const { return segment_size_; }
+  SegmentSize segment_size() const { return segment_size_; }
   // The generation that all cached layouts belong to.
   uint64_t generation() const { return generation_; }
   // The pointer is valid until the next change to the cache.
@@ -87,7 +87,7 @@ class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
   void EvictLayouts(uint32_t recent_index);
 
   ClientContext& context_;
-  const uint64_t segment_size_;
+  const SegmentSize segment_size_;
   uint64_t generation_ = 0;
   std::vector<GenerationRange> lost_generations_;
   std::vector<ByteRange> lost_ranges_;

@@ -582,8 +582,8 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
   void PrefetchLayouts(uint64_t offset, uint64_t stride, uint64_t write_size) {
     if (stride == 0) return;
     LayoutCache& layouts = *access_.file->layouts;
-    const uint64_t distance =
-        std::max(stride, std::min({offset, layouts.segment_size() / 2, kMaxLayoutPrefetchDistance}));
+    const uint64_t distance = std::max(
+        stride, std::min({offset, layouts.segment_size().GetFullLength() / 2, kMaxLayoutPrefetchDistance}));
     for (const uint64_t position : {offset + stride, offset + distance}) {
       const uint64_t index = GetSegmentIndex(position, layouts.segment_size());
       if (position >= GetMaxFileSize(*access_.file) || index <= prefetched_index_) continue;

@@ -22,7 +22,7 @@ struct LockQueue {
 };
 
 struct SharedFile {
-  SharedFile(ClientContext& context, FileId file, uint64_t segment_size)
+  SharedFile(ClientContext& context, FileId file, SegmentSize segment_size)
       : context(context),
         layouts(std::make_shared<LayoutCache>(context, segment_size)),
         sizes(std::make_shared<SizeQueryBatcher>(context, file)),
@@ -57,9 +57,7 @@ struct SharedFile {
 
 // Segment indexes have 32 bits, which must also hold the end of a requested range of segments.
 inline uint64_t GetMaxFileSize(const SharedFile& file) {
-  const uint64_t segment_size = file.layouts->segment_size();
-  return std::min(kMaxFileSize / segment_size, uint64_t{UINT32_MAX} - kMaxSegmentsPerRequest - 1) *
-         segment_size;
+  return file.layouts->segment_size().GetMaxFileSize(uint64_t{UINT32_MAX} - kMaxSegmentsPerRequest);
 }
 
 inline Result<void> CheckWriteRange(const SharedFile& file, uint64_t offset, uint64_t length) {

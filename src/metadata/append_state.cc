@@ -44,7 +44,8 @@ bool HasCompetingAppend(Inode& inode, ClientId holder) {
 // Charges the file as the allocation of the segment of byte `end - 1` would. DetachAppend cannot fail, so it
 // then exceeds a quota by no more than a write to that segment can.
 Result<void> ChargeReservation(Transaction& transaction, Inode& inode, uint64_t end) {
-  const uint64_t charged_bytes = (end - 1) / inode.segment_size * inode.segment_size;
+  const uint64_t index = GetSegmentIndex(end - 1, inode.segment_size);
+  const uint64_t charged_bytes = index <= 1 ? 0 : GetSegmentRange(index, inode.segment_size).begin;
   if (charged_bytes <= inode.charged_bytes) return {};
   FAIRFS_RETURN_IF_ERROR(CheckQuota(transaction, inode, charged_bytes - inode.charged_bytes + 1));
   SetChargedBytes(transaction, inode, charged_bytes);

@@ -233,7 +233,7 @@ class BackupWriter {
       std::string_view later_fields = change.value.value_or("");
       Inode inode;
       if (GetTable(change.key) != Table::kInode || !ConsumeKnownFields(later_fields, inode) ||
-          inode.segment_size == 0 || inode.NeedsAudit()) {
+          !inode.segment_size.IsValid() || inode.NeedsAudit()) {
         AppendChange(change.key, change.value, annotated);
         continue;
       }

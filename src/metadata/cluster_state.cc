@@ -66,6 +66,7 @@ ClusterState::ClusterState(SpeculativeState& state, bool is_placement_load_aware
   LoadCodeTables(transaction, map_);
   if (transaction.IsAborted()) map_ = {};
   committed_map_ = map_;
+  placer_.HandleDiskChange();
   IndexMap();
   lifetime_.SchedulePeriodically(state_.executor(), kControllerInterval, [this] { RunController(); });
 }
@@ -111,6 +112,7 @@ void ClusterState::SubmitChanges(ClusterMapUpdate changes) {
   const size_t group_count = map_.groups.size();
   const MembershipRecord old_membership = changes.disks.empty() ? MembershipRecord() : BuildMembership(map_);
   map_.CommitChanges(changes);
+  if (!changes.disks.empty() || !changes.pools.empty()) placer_.HandleDiskChange();
   Transaction transaction(state_);
   StoreCodeTables(transaction, map_, changes);
   // No client gets a restored map before its attachment has committed, so none counts its servers.
@@ -249,7 +251,7 @@ Result<void> ClusterState::ValidatePolicy(const LayoutPolicy& policy) const {
   return {};
 }
 
-uint64_t ClusterState::GetSegmentSize(const LayoutPolicy& policy) const {
+SegmentSize ClusterState::GetSegmentSize(const LayoutPolicy& policy) const {
   return policy.servers.empty() && policy.stripe_count == 0 ? default_segment_size_
                                                             : ChooseSegmentSize(map_, policy);
 }
@@ -258,10 +260,16 @@ Result<SegmentLayout> ClusterState::AllocateLayout(JobId job, const Inode& inode
                                                    uint64_t write_size) {
   if (is_awaiting_attachment_) return MakeAttachmentError();
   RecordWriter(job, inode.policy);
+  const bool is_unconstrained =
+      inode.policy.servers.empty() && (index == 0 || inode.policy.stripe_count == 0);
+  const bool is_drawn = index == 0 ? default_segment_size_.CountShortSegments() != 0
+                                   : index <= inode.segment_size.CountShortSegments();
   Result<std::vector<StripeTarget>> targets =
-      index == 0 && inode.policy.servers.empty()
+      is_unconstrained && is_drawn ? DrawTargets(job, inode, index)
+      : is_unconstrained && index == 0
           ? ChooseFirstTarget(job, inode)
-          : ChooseTargets(job, inode.policy, inode.pools, index, inode.attributes.inode, inode.segment_size);
+          : ChooseTargets(job, inode.policy, inode.pools, index, inode.attributes.inode,
+                          inode.segment_size.GetFullLength());
   if (!targets) return ForwardError(targets);
   return SegmentLayout{.index = index,
                        .stripe_unit = ChooseStripeUnit(inode.policy, index, write_size),
@@ -277,13 +285,23 @@ Result<std::vector<StripeTarget>> ClusterState::ChooseFirstTarget(JobId job, con
   auto burst = burst_placements_.find(key);
   if (burst == burst_placements_.end()) {
     Result<std::vector<StripeTarget>> targets =
-        ChooseTargets(job, LayoutPolicy(), inode.pools, 1, seed, default_segment_size_);
+        ChooseTargets(job, LayoutPolicy(), inode.pools, 1, seed, default_segment_size_.GetFullLength());
     if (!targets) return targets;
     burst = burst_placements_
                 .emplace(key, SegmentLayout{.stripe_unit = kMinStripeUnit, .targets = std::move(*targets)})
                 .first;
   }
   return std::vector<StripeTarget>{{burst->second.GetGroup(seed * kMinStripeUnit)}};
+}
+
+Result<std::vector<StripeTarget>> ClusterState::DrawTargets(JobId job, const Inode& inode, uint32_t index) {
+  const ByteRange range = GetSegmentRange(index, inode.segment_size);
+  const uint64_t length = range.end - range.begin;
+  const Result<std::vector<WeightedPair>> pairs = placer_.DrawPairs(
+      job, inode.pools, index == 0 ? 1 : ChooseShortSegmentWidth(length, inode.writer_count), length,
+      inode.attributes.inode, state_.executor().GetTime());
+  if (!pairs) return ForwardError(pairs);
+  return SelectGroups(*pairs, LayoutPolicy(), length);
 }
 
 void ClusterState::RecordWriter(JobId job, const LayoutPolicy& policy) {

@@ -41,7 +41,7 @@ class ClusterState {
   ClockReading ReadClock() const { return {clock_id_, state_.executor().GetTime()}; }
 
   Result<void> ValidatePolicy(const LayoutPolicy& policy) const;
-  uint64_t GetSegmentSize(const LayoutPolicy& policy) const;
+  SegmentSize GetSegmentSize(const LayoutPolicy& policy) const;
   // Creates the groups that the layout needs.
   Result<SegmentLayout> AllocateLayout(JobId job, const Inode& inode, uint32_t index, uint64_t write_size);
 
@@ -78,6 +78,8 @@ class ClusterState {
                                                   const PoolPolicy& pools, uint32_t index, uint64_t seed,
                                                   uint64_t byte_count);
   Result<std::vector<StripeTarget>> ChooseFirstTarget(JobId job, const Inode& inode);
+  // For the segments up to the last short one, which draw from a PlacementTable.
+  Result<std::vector<StripeTarget>> DrawTargets(JobId job, const Inode& inode, uint32_t index);
 
   SpeculativeState& state_;
   ClusterMap map_;  // Includes uncommitted changes.
@@ -94,9 +96,9 @@ class ClusterState {
   // Derived from `map_`.
   GroupSelector group_selector_;
   bool is_awaiting_attachment_ = false;
-  uint64_t default_segment_size_ = 0;
-  // Placement takes time in proportion to the disks, so a burst of new files shares one wide placement until
-  // the controller runs again.
+  SegmentSize default_segment_size_;
+  // Placement takes time in proportion to the disks, so on a cluster without short segments, a burst of new
+  // files shares one wide placement until the controller runs again.
   size_t recent_file_count_ = 0;
   std::map<std::pair<PoolPolicy, JobId>, StripeMap> burst_placements_;  // See GetPlacementJob.
   uint64_t loss_map_version_ = 0;

@@ -165,7 +165,7 @@ Result<void> SetSize(Operation& operation, Inode& inode, uint64_t size, uint64_t
 Result<SegmentLayout> AllocateSegment(Operation& operation, Inode& inode, uint32_t index,
                                       uint64_t write_size) {
   Transaction& transaction = operation.transaction;
-  if (index > GetMaxSize(inode) / inode.segment_size) {
+  if (index > GetSegmentIndex(GetMaxSize(inode) - 1, inode.segment_size)) {
     return MakeError(ErrorCode::kFileTooLarge, "segment {} lies past the maximum size of {} bytes", index,
                      GetMaxSize(inode));
   }

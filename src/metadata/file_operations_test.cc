@@ -440,7 +440,7 @@ TEST_F(FileTest, ClosedSessionLeavesNoRecords) {
 TEST_F(FileTest, QuotasLimitFilesAndBytes) {
   TestClient user(cluster, 7, /*has_cluster_key=*/false);
   const OpenReply open = user.OpenForWriting("a").value();
-  const uint64_t limit = 2 * open.file.segment_size;
+  const uint64_t limit = 2 * open.file.segment_size.GetFullLength();
   ASSERT_OK(client.Call(SetQuotaRequest{.id = {.value = 7}, .byte_limit = limit, .file_limit = 2}));
   EXPECT_ERROR(user.Call(SetQuotaRequest{.id = {.value = 7}, .byte_limit = 0}), ErrorCode::kNotPermitted);
   ASSERT_OK(user.MakeFile("b"));
@@ -460,7 +460,7 @@ TEST_F(FileTest, ReservedAppendsCannotExceedAQuota) {
   TestClient user(cluster, 7, /*has_cluster_key=*/false);
   const OpenReply first = user.OpenForWriting("a").value();
   const OpenReply second = user.OpenForWriting("b").value();
-  const uint64_t segment_size = first.file.segment_size;
+  const uint64_t segment_size = first.file.segment_size.GetFullLength();
   ASSERT_OK(client.Call(SetQuotaRequest{.id = {.value = 7}, .byte_limit = 3 * segment_size}));
   const auto reserve_append = [&](const OpenReply& open, uint64_t end) {
     EXPECT_OK(SetLock(user, open, LockMode::kExclusive, 0, UINT64_MAX, LockKind::kAppend));

@@ -16,7 +16,7 @@ constexpr size_t kMaxBacklogForFirstStep = 4 * kMaxBacklog;
 constexpr size_t kStepsPerSlice = 16;
 
 // Returns the groups whose objects of the segment must be trimmed and fenced.
-std::vector<GroupId> ListAffectedGroups(const SegmentLayout& layout, uint64_t segment_size,
+std::vector<GroupId> ListAffectedGroups(const SegmentLayout& layout, SegmentSize segment_size,
                                         const TruncationRecord& record) {
   if (!record.old_size || layout.generation != 0) return ListLayoutGroups(layout);
   // No unit past `old_size` has data or a write in flight, and a client that reads a hole there asks the
@@ -161,7 +161,7 @@ void FileTruncator::TruncateIfUnused(const ObjectId& object) {
   if (group == nullptr || !group->is_sealed) return;  // No layout gains a sealed group.
   Transaction transaction(state_);
   const Result<Inode> inode = LoadInode(transaction, object.file);
-  if (!inode || inode->segment_size == 0) return;
+  if (!inode || !inode->segment_size.IsValid()) return;
   for (const SegmentLayout& layout : LoadSegments(transaction, *inode, object.segment,
                                                   uint64_t{object.segment} + 1, 1, ScanOrder::kAscending)) {
     // Its data tells the audit that a base of the segment may be out of date.

@@ -39,9 +39,7 @@ Result<void> AllocateInode(Transaction& transaction, Inode& inode);
 void CreateRootIfMissing(Transaction& transaction);
 
 // Segment indexes have 32 bits.
-inline uint64_t GetMaxSize(const Inode& inode) {
-  return std::min(kMaxFileSize / inode.segment_size, uint64_t{UINT32_MAX} - 1) * inode.segment_size;
-}
+inline uint64_t GetMaxSize(const Inode& inode) { return inode.segment_size.GetMaxFileSize(UINT32_MAX); }
 
 // Returns the value of kWriteBehindAttribute.
 std::optional<std::string> LoadWriteBehindSetting(Transaction& transaction, const Inode& inode);

@@ -89,7 +89,7 @@ Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view val
         }
         if (is_unaudited) {  // It has not changed since the last restore, so one audit covers both.
           inode.lost_generations.back().end = ComputeFloor(now, kGenerationsPerSecond);
-        } else if (inode.has_lost_writer || inode.segment_size != 0) {
+        } else if (inode.has_lost_writer || inode.segment_size.IsValid()) {
           // A file without segments may have lost the allocation of its first one.
           // With a writer, any move that has a generation may have been unfinished.
           inode.lost_generations.push_back(

@@ -388,8 +388,8 @@ TEST_F(MetadataServiceTest, TimeoutOfAnEarlierCallKeepsALeaderThatHasAnsweredSin
 TEST(MapUpdatePacingTest, LargeUpdateReachesAllShardsInTurnAndDelaysNoHeartbeat) {
   TestCluster cluster(/*server_count=*/1);
   const auto transport = cluster.network.CreateTransport(cluster.executor, "large");
-  const FakeStorage storage(cluster.executor, *transport, "large:1", cluster.addresses, /*server_count=*/64,
-                            /*disks_per_server=*/24);
+  const FakeStorage storage(cluster.executor, *transport, "large:1", cluster.addresses,
+                            {.server_count = 64, .disks_per_server = 24});
   cluster.executor.RunFor(500ms);
   std::vector<uint64_t> versions(400, 1);
   const auto send_heartbeats = [&] {

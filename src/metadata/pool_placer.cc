@@ -7,6 +7,7 @@ namespace {
 
 // With fewer, a wide job would be slower on the last drives than on hard disks, and soon move again.
 constexpr size_t kMaxDrivesPerUsableDrive = 4;
+constexpr Duration kMaxTableIdleTime = 1h;
 
 }  // namespace
 
@@ -16,18 +17,27 @@ LoadPlanner& PoolPlacer::GetPlanner(PoolId pool) {
   return planners_[pool.value];
 }
 
+void PoolPlacer::HandleDiskChange() {
+  used_pools_ = ListUsedPools(map_);
+  for (auto& [key, table] : tables_) table.Expire();
+}
+
 void PoolPlacer::HandleStatusChange(TimePoint now) {
+  std::erase_if(tables_, [&](const auto& entry) {
+    const JobId job = entry.first.second;
+    return job == JobId() ? now - entry.second.draw_time() > kMaxTableIdleTime : !IsSpilling(job);
+  });
   spilling_jobs_.clear();
   for (const PlacementDisk& status : statuses_)
     spilling_jobs_.insert(status.spilling_jobs.begin(), status.spilling_jobs.end());
   // An allocation does not wait for a planner's thread, so the first one after a pause needs a recent plan.
   if (!is_load_aware_ || !has_planner_thread_) return;
-  for (const PoolId pool : ListUsedPools(map_)) GetPlanner(pool).GetPreferences(map_, statuses_, now);
+  for (const PoolId pool : used_pools_) GetPlanner(pool).GetPreferences(map_, statuses_, now);
 }
 
 void PoolPlacer::RecordWriter(JobId job, const LayoutPolicy& policy, TimePoint now) {
   // A plan ignores a writer without load in its pool.
-  for (const PoolId pool : ListUsedPools(map_)) GetPlanner(pool).RecordAllocation(job, policy, now);
+  for (const PoolId pool : used_pools_) GetPlanner(pool).RecordAllocation(job, policy, now);
 }
 
 bool PoolPlacer::IsSpilling(JobId job) const { return spilling_jobs_.contains(job); }
@@ -63,6 +73,29 @@ Result<std::vector<WeightedPair>> PoolPlacer::PlaceInPools(PlaceFunction& place,
   request.ignores_shares = true;
   request.disk_preferences = {};
   return place(map_, statuses_, request);
+}
+
+Result<std::vector<WeightedPair>> PoolPlacer::DrawPairs(JobId job, const PoolPolicy& pools, size_t count,
+                                                        uint64_t byte_count, uint64_t seed, TimePoint now) {
+  const JobId table_job = IsSpilling(job) ? job : JobId();
+  PlacementTable& table = tables_.try_emplace({pools, table_job}, seed).first->second;
+  // The reports may have changed since the table was filled.
+  const auto is_usable = [&](DiskId disk) {
+    return disk.value >= statuses_.size() ||
+           (!statuses_[disk.value].IsFull() && !statuses_[disk.value].is_report_overdue);
+  };
+  if (!table.IsExpired(now)) {
+    std::vector<WeightedPair> pairs = table.DrawPairs(count, byte_count, now, is_usable);
+    if (!pairs.empty()) return pairs;
+  }
+  Result<std::vector<WeightedPair>> pairs = PlaceInPools(
+      PlaceSegment, {.segment_index = 1, .file_seed = table.SelectMatching(), .job = table_job}, pools, now);
+  if (!pairs) {
+    table.Expire();
+    return pairs;
+  }
+  table.SetPairs(map_, std::move(*pairs), now);
+  return table.DrawPairs(count, byte_count, now, [](DiskId) { return true; });
 }
 
 }  // namespace fairfs

@@ -1,4 +1,4 @@
-// Chooses the pool for new data, and keeps each pool's load plan.
+// Chooses the pool for new data, and keeps each pool's load plan and the placement tables.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -7,6 +7,7 @@
 
 #include "protocol/pools.h"
 #include "scheduler/load_planner.h"
+#include "scheduler/placement_table.h"
 
 namespace fairfs {
 
@@ -24,6 +25,8 @@ class PoolPlacer {
         is_load_aware_(is_load_aware),
         has_planner_thread_(has_planner_thread) {}
 
+  // Call after each change of the disks or pools of the map.
+  void HandleDiskChange();
   void HandleStatusChange(TimePoint now);
   // True if `job` has used up its part of some flash drive, so that other jobs' placements do not suit it.
   bool IsSpilling(JobId job) const;
@@ -34,6 +37,10 @@ class PoolPlacer {
   // them together and without regard to shares of flash. Returns the first success or the last error.
   Result<std::vector<WeightedPair>> PlaceInPools(PlaceFunction& place, PlacementRequest request,
                                                  const PoolPolicy& pools, TimePoint now);
+  // Returns up to `count` pairs for `byte_count` bytes, from the table that all jobs with `pools` share
+  // unless they spill. `seed` selects the first matching of a new table.
+  Result<std::vector<WeightedPair>> DrawPairs(JobId job, const PoolPolicy& pools, size_t count,
+                                              uint64_t byte_count, uint64_t seed, TimePoint now);
 
  private:
   LoadPlanner& GetPlanner(PoolId pool);
@@ -45,6 +52,8 @@ class PoolPlacer {
   const bool has_planner_thread_;
   std::deque<LoadPlanner> planners_;  // By pool id.
   absl::flat_hash_set<JobId> spilling_jobs_;
+  std::vector<PoolId> used_pools_;
+  std::map<std::pair<PoolPolicy, JobId>, PlacementTable> tables_;  // The job is zero unless it spills.
 };
 
 }  // namespace fairfs

@@ -125,7 +125,7 @@ struct Inode {
   uint32_t extended_attribute_count = 0;
 
   uint64_t generation = 0;
-  uint64_t segment_size = 0;
+  SegmentSize segment_size;
   std::optional<FirstSegmentLayout> first_segment;
   bool has_later_segments = false;  // The file has had a record in Table::kSegment at some time.
   uint32_t handle_count = 0;

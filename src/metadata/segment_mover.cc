@@ -121,14 +121,16 @@ const Result<DesiredPlacement>& SegmentMover::GetDesiredPlacement(const LayoutPo
 
 MoveProblem SegmentMover::BuildProblem(JobId job, const Inode& inode, const SegmentLayout& layout,
                                        const DesiredPlacement& desired) const {
-  return {
-      .map = cluster_.map(),
-      .statuses = cluster_.disk_statuses(),
-      .desired = desired,
-      .group_shares = ComputeGroupShares(layout),
-      .job = job,
-      .is_narrow = layout.index == 0 || GetMaxPairCount(inode.policy, layout.index) < desired.pairs().size(),
-      .seed = layout.seed + layout.generation};
+  const size_t width = layout.index <= inode.segment_size.CountShortSegments()
+                           ? layout.targets.size()
+                           : GetMaxPairCount(inode.policy, layout.index);
+  return {.map = cluster_.map(),
+          .statuses = cluster_.disk_statuses(),
+          .desired = desired,
+          .group_shares = ComputeGroupShares(layout),
+          .job = job,
+          .is_narrow = layout.index == 0 || width < desired.pairs().size(),
+          .seed = layout.seed + layout.generation};
 }
 
 std::optional<MovePlan> SegmentMover::PlanSegmentMove(const MoveProblem& problem, const Inode& inode,

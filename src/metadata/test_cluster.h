@@ -83,13 +83,13 @@ class TestCluster {
     std::optional<Error> failure;
   };
 
-  explicit TestCluster(size_t server_count = 3, uint64_t seed = 1)
+  explicit TestCluster(size_t server_count = 3, uint64_t seed = 1, FakeStorage::Shape shape = {kDiskCount})
       : executor(seed), images(server_count), servers(server_count) {
     spdlog::set_level(spdlog::level::err);
     for (size_t index = 0; index < server_count; ++index)
       addresses.push_back(fmt::format("metadata{}:1", index));
     for (size_t index = 0; index < server_count; ++index) Start(index);
-    storage.emplace(executor, *storage_transport, "storage:1", addresses, kDiskCount, 1);
+    storage.emplace(executor, *storage_transport, "storage:1", addresses, shape);
     executor.RunFor(1s);
   }
 

@@ -13,10 +13,15 @@ namespace fairfs {
 // Sends the heartbeats of empty disks, and records truncations and deletions.
 class FakeStorage {
  public:
+  struct Shape {
+    uint32_t server_count = 0;
+    uint32_t disks_per_server = 1;
+    uint32_t flash_per_server = 0;  // In addition to `disks_per_server`.
+  };
+
   FakeStorage(Executor& executor, Transport& transport, const Address& address,
-              const std::vector<Address>& metadata_addresses, uint32_t server_count,
-              uint32_t disks_per_server)
-      : leader_(transport, metadata_addresses), disks_per_server_(disks_per_server) {
+              const std::vector<Address>& metadata_addresses, Shape shape)
+      : leader_(transport, metadata_addresses), shape_(shape) {
     dispatcher_.Register<TruncateObjectsRequest>([this, &executor](const Peer&,
                                                                    const TruncateObjectsRequest& request,
                                                                    Callback<TruncateObjectsReply> done) {
@@ -48,8 +53,8 @@ class FakeStorage {
           });
         });
     address_ = dispatcher_.Listen(transport, address).value();
-    executor.SchedulePeriodically(kHeartbeatInterval, [this, &executor, server_count] {
-      for (uint32_t index = silent_server_count; index < server_count; ++index)
+    executor.SchedulePeriodically(kHeartbeatInterval, [this, &executor] {
+      for (uint32_t index = silent_server_count; index < shape_.server_count; ++index)
         SendHeartbeat(executor, index);
     });
   }
@@ -78,12 +83,14 @@ class FakeStorage {
                                .map_version = map.version,
                                .job_table_version = job_table.version,
                                .leader_clock = leader_clock_};
-    for (uint32_t slot = 0; slot < disks_per_server_; ++slot) {
-      heartbeat.disks.push_back({.uuid = 1 + index * disks_per_server_ + slot,
+    const uint32_t slot_count = shape_.disks_per_server + shape_.flash_per_server;
+    for (uint32_t slot = 0; slot < slot_count; ++slot) {
+      heartbeat.disks.push_back({.uuid = 1 + index * slot_count + slot,
                                  .slot = slot,
                                  .incarnation = 1,
                                  .capacity_bytes = kTiB,
-                                 .free_bytes = kTiB});
+                                 .free_bytes = kTiB,
+                                 .is_flash = slot < shape_.flash_per_server});
       heartbeat.disks.back().number = ++report_count_;
     }
     leader_.Send(heartbeat, 1s,
@@ -97,7 +104,7 @@ class FakeStorage {
   }
 
   LeaderClient leader_;
-  const uint32_t disks_per_server_;
+  const Shape shape_;
   uint64_t report_count_ = 0;
   ClockReading leader_clock_;
   Dispatcher dispatcher_;

@@ -31,7 +31,7 @@ struct GetBaseLivenessRequest {
 };
 
 struct InspectFileReply {
-  uint64_t segment_size = 0;
+  SegmentSize segment_size;
   std::optional<uint64_t> exact_size;  // Absent if the file may have a writer.
   bool has_lost_ranges = false;        // See FileView.
   std::vector<SegmentLayout> layouts;

@@ -34,7 +34,7 @@ struct FileView {
 
   FileAttributes attributes;
   uint64_t generation = 0;
-  uint64_t segment_size = 0;
+  SegmentSize segment_size;
   std::vector<SegmentLayout> segments;
   Capability capability;
   std::vector<GenerationRange> lost_generations;  // Each ends at the stamp of a restore of the file.

@@ -1,6 +1,8 @@
 // The mapping from file offsets to segments, and from stripe units to replica groups.
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <map>
 #include <vector>
 
@@ -27,15 +29,38 @@ Result<void> ValidateStripeUnit(uint32_t stripe_unit);
 // the shortest gaps until at most `max_count` ranges remain.
 std::vector<ByteRange> MergeRanges(std::vector<ByteRange> ranges, uint64_t max_gap, size_t max_count);
 
-// `segment_size` is a power of two above kFirstSegmentSize and is fixed when the file is created.
-// Segment 1 is [kFirstSegmentSize, segment_size), and each later segment is `segment_size` long.
-constexpr uint64_t GetSegmentIndex(uint64_t offset, uint64_t segment_size) {
-  return offset < kFirstSegmentSize ? 0 : offset / segment_size + 1;
+// Divides a file into segments; fixed when the file is created. Segment 0 ends at kFirstSegmentSize, each set
+// bit ends the next segment, and the highest one is also the length of all later segments. The segments that
+// the lower bits end are *short*, and use few groups.
+struct SegmentSize {
+  uint64_t bits = 0;  // Zero unless the inode is a regular file.
+
+  constexpr bool IsValid() const { return bits != 0 && bits % (2 * kFirstSegmentSize) == 0; }
+  constexpr uint64_t GetFullLength() const { return std::bit_floor(bits); }
+  // The short segments have the indexes from 1 to this count.
+  constexpr uint32_t CountShortSegments() const { return std::popcount(bits ^ GetFullLength()); }
+  // Returns the largest size of a file with `segment_count` segments, rounded down to full lengths.
+  constexpr uint64_t GetMaxFileSize(uint64_t segment_count) const {
+    return std::min(kMaxFileSize / GetFullLength(), segment_count - 1 - CountShortSegments()) *
+           GetFullLength();
+  }
+};
+
+constexpr uint64_t GetSegmentIndex(uint64_t offset, SegmentSize size) {
+  if (offset < kFirstSegmentSize) return 0;
+  if (offset >= size.GetFullLength()) return size.CountShortSegments() + 1 + offset / size.GetFullLength();
+  return 1 + std::popcount(size.bits & (2 * std::bit_floor(offset) - 1));
 }
 
-constexpr ByteRange GetSegmentRange(uint64_t index, uint64_t segment_size) {
-  if (index == 0) return {0, kFirstSegmentSize};
-  return {index == 1 ? kFirstSegmentSize : (index - 1) * segment_size, index * segment_size};
+constexpr uint64_t GetSegmentEnd(uint64_t index, SegmentSize size) {
+  if (index == 0) return kFirstSegmentSize;
+  if (index > size.CountShortSegments()) return (index - size.CountShortSegments()) * size.GetFullLength();
+  for (; index > 1; --index) size.bits &= size.bits - 1;
+  return uint64_t{1} << std::countr_zero(size.bits);
+}
+
+constexpr ByteRange GetSegmentRange(uint64_t index, SegmentSize size) {
+  return {index == 0 ? 0 : GetSegmentEnd(index - 1, size), GetSegmentEnd(index, size)};
 }
 
 struct StripeTarget {

@@ -24,11 +24,23 @@ std::map<uint32_t, uint64_t> CountUnits(const StripeMap& map, uint64_t first, ui
 
 TEST(LayoutTest, SegmentsTileTheFile) {
   for (uint64_t index = 0; index < 5; ++index) {
-    const ByteRange range = GetSegmentRange(index, 32 * kMiB);
-    EXPECT_EQ(GetSegmentIndex(range.begin, 32 * kMiB), index);
-    EXPECT_EQ(GetSegmentIndex(range.end - 1, 32 * kMiB), index);
-    EXPECT_EQ(GetSegmentRange(index + 1, 32 * kMiB).begin, range.end);
+    const ByteRange range = GetSegmentRange(index, {32 * kMiB});
+    EXPECT_EQ(GetSegmentIndex(range.begin, {32 * kMiB}), index);
+    EXPECT_EQ(GetSegmentIndex(range.end - 1, {32 * kMiB}), index);
+    EXPECT_EQ(GetSegmentRange(index + 1, {32 * kMiB}).begin, range.end);
   }
+}
+
+TEST(LayoutTest, ShortSegmentsPrecedeTheFullOnes) {
+  const SegmentSize size{64 * kMiB | 2 * kGiB | 8 * kGiB};
+  const std::vector<uint64_t> bounds{0, kMiB, 64 * kMiB, 2 * kGiB, 8 * kGiB, 16 * kGiB, 24 * kGiB};
+  for (uint64_t index = 0; index + 1 < bounds.size(); ++index) {
+    EXPECT_EQ(GetSegmentRange(index, size), (ByteRange{bounds[index], bounds[index + 1]}));
+    for (const uint64_t offset :
+         {bounds[index], (bounds[index] + bounds[index + 1]) / 2, bounds[index + 1] - 1})
+      EXPECT_EQ(GetSegmentIndex(offset, size), index) << offset;
+  }
+  EXPECT_EQ(size.GetMaxFileSize(/*segment_count=*/6), bounds.back());
 }
 
 TEST(LayoutTest, EachStripeVisitsEachGroupOnce) {

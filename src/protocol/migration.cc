@@ -112,7 +112,7 @@ std::vector<BaseRecord> TruncateBases(SegmentBases& segment, uint64_t size, Base
   return removed;
 }
 
-Result<void> ValidateAttempt(const AttemptRecord& attempt, uint64_t segment_size) {
+Result<void> ValidateAttempt(const AttemptRecord& attempt, SegmentSize segment_size) {
   if (attempt.state > AttemptState::kDeleting)
     return MakeError(ErrorCode::kInvalidArgument, "unknown attempt state {}",
                      static_cast<int>(attempt.state));

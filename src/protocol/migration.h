@@ -62,7 +62,7 @@ struct AttemptRecord {
 };
 
 // `segment_size` is the file's.
-Result<void> ValidateAttempt(const AttemptRecord& attempt, uint64_t segment_size);
+Result<void> ValidateAttempt(const AttemptRecord& attempt, SegmentSize segment_size);
 
 ChunkDescription DescribeChunk(const AttemptRecord& attempt, const ChunkId& chunk);
 

@@ -29,7 +29,7 @@ struct SegmentClaim {
 struct ClaimedSegment {
   SegmentLayout layout;
   uint64_t generation = 0;  // Of the file.
-  uint64_t segment_size = 0;
+  SegmentSize segment_size;
   JobId job;                           // That last opened the file for writing.
   CodeTableId code_table;              // For new bases.
   std::optional<uint64_t> exact_size;  // Absent if the file may have a writer.

@@ -57,7 +57,7 @@ TEST(AttemptTest, RejectsRangesOutsideItsSegmentAndInvalidObjects) {
   const AttemptRecord valid{.segment = 1,
                             .base = MakeBase(1, 1, 8),
                             .objects = {{GroupId{1}, {Epoch{1}, 9}, 8 * kMiB}, {GroupId{2}}}};
-  EXPECT_OK(ValidateAttempt(valid, 8 * kMiB));
+  EXPECT_OK(ValidateAttempt(valid, {8 * kMiB}));
   EXPECT_EQ(ValidateChunkDescription(DescribeChunk(valid, {{}, BaseId{1}, 1})).value(), 3 * kMiB);
   std::vector<AttemptRecord> attempts(5, valid);
   attempts[0].base = MakeBase(1, 0, 8);
@@ -66,7 +66,7 @@ TEST(AttemptTest, RejectsRangesOutsideItsSegmentAndInvalidObjects) {
   attempts[3].objects[1].data_end = kMiB;
   attempts[4].state = AttemptState{3};
   for (const AttemptRecord& attempt : attempts)
-    EXPECT_ERROR(ValidateAttempt(attempt, 8 * kMiB), ErrorCode::kInvalidArgument);
+    EXPECT_ERROR(ValidateAttempt(attempt, {8 * kMiB}), ErrorCode::kInvalidArgument);
 }
 
 // As on an object that the earlier records have been merged into, and as in catch-up, which sends the result.

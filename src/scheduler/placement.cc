@@ -1,6 +1,7 @@
 #include "scheduler/placement.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <numeric>
 #include <set>
@@ -17,6 +18,11 @@ constexpr uint64_t kMinBytesPerPair = 16 * kMiB;
 constexpr uint64_t kMaxBytesPerPair = 64 * kMiB;
 constexpr uint64_t kPairCountAtMaxBytes = 1024;
 constexpr size_t kMaxPairCount = 4096;
+// Smaller clusters plan each segment by itself, in at most 0.3 ms.
+constexpr size_t kMinDiskCountForShortSegments = 130;
+// The end and the pairs of each short segment. Their objects have 8, 31 and 120 MiB.
+constexpr std::array<std::pair<uint64_t, size_t>, 3> kShortSegments{
+    {{64 * kMiB, 8}, {2 * kGiB, 64}, {32 * kGiB, 256}}};
 // This many files with consecutive seeds take their pairs from one matching, so that they cover it evenly.
 constexpr uint64_t kNarrowFilesPerMatching = 64;
 // A wide file takes the next matching after this many segments, so that all partners of a disk share its
@@ -220,14 +226,25 @@ Result<std::vector<WeightedPair>> PlaceSegment(const ClusterMap& map, std::span<
   return pairs;
 }
 
-uint64_t ChooseSegmentSize(const ClusterMap& map, const LayoutPolicy& policy) {
+SegmentSize ChooseSegmentSize(const ClusterMap& map, const LayoutPolicy& policy) {
   const size_t disk_count =
       std::ranges::count_if(map.disks, [&](const DiskInfo& disk) { return IsAllowed(disk, policy); });
   size_t pair_count = std::clamp<size_t>(disk_count / 2, 1, kMaxPairCount);
   if (policy.stripe_count != 0) pair_count = std::min<size_t>(pair_count, policy.stripe_count);
   pair_count = std::bit_ceil(pair_count);
-  return pair_count *
-         std::clamp(kMaxBytesPerPair * pair_count / kPairCountAtMaxBytes, kMinBytesPerPair, kMaxBytesPerPair);
+  const uint64_t length = pair_count * std::clamp(kMaxBytesPerPair * pair_count / kPairCountAtMaxBytes,
+                                                  kMinBytesPerPair, kMaxBytesPerPair);
+  SegmentSize size{length};
+  if (policy.servers.empty() && policy.stripe_count == 0 && disk_count >= kMinDiskCountForShortSegments) {
+    for (const auto& [end, width] : kShortSegments) size.bits |= std::min(end, length / 2);
+  }
+  return size;
+}
+
+size_t ChooseShortSegmentWidth(uint64_t length, uint32_t writer_count) {
+  const auto step =
+      std::ranges::find_if(kShortSegments, [&](const auto& entry) { return length <= entry.first; });
+  return step == kShortSegments.end() ? kMaxPairCount : std::max(writer_count, 1U) * step->second;
 }
 
 }  // namespace fairfs

@@ -70,7 +70,10 @@ size_t GetMaxPairCount(const LayoutPolicy& policy, uint64_t segment_index);
 // Returns `count` distinct pairs of weight 1, each drawn with a probability in proportion to its weight.
 std::vector<WeightedPair> SamplePairs(const std::vector<WeightedPair>& pairs, size_t count, uint64_t seed);
 
-// Returns the segment size of a new file: a power of two, about 16 to 64 MiB for each pair.
-uint64_t ChooseSegmentSize(const ClusterMap& map, const LayoutPolicy& policy);
+// Returns the segment size of a new file. A full segment has about 16 to 64 MiB for each pair. From 130 disks
+// on, a file without constraints begins with short segments.
+SegmentSize ChooseSegmentSize(const ClusterMap& map, const LayoutPolicy& policy);
+// Returns the number of pairs for a short segment of `length` bytes, in a file with `writer_count` writers.
+size_t ChooseShortSegmentWidth(uint64_t length, uint32_t writer_count);
 
 }  // namespace fairfs

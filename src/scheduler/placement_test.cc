@@ -143,10 +143,10 @@ TEST_F(PlacementTest, AvoidsDisksWithAnOverdueReportOrAnExcessBacklogOfTheSameJo
 
 TEST_F(PlacementTest, SegmentsGrowFasterThanTheClusterAbove512Disks) {
   BuildCluster(64);
-  EXPECT_EQ(ChooseSegmentSize(map_, {}), 512 * kMiB);
+  EXPECT_EQ(ChooseSegmentSize(map_, {}).GetFullLength(), 512 * kMiB);
   BuildCluster(64, 24);
-  EXPECT_EQ(ChooseSegmentSize(map_, {}), 64 * kGiB);
-  EXPECT_EQ(ChooseSegmentSize(map_, {.stripe_count = 4}), 64 * kMiB);
+  EXPECT_EQ(ChooseSegmentSize(map_, {}).GetFullLength(), 64 * kGiB);
+  EXPECT_EQ(ChooseSegmentSize(map_, {.stripe_count = 4}).GetFullLength(), 64 * kMiB);
 }
 
 TEST_F(PlacementTest, ThreeServersFormACycle) {
