@@ -18,13 +18,14 @@ using Clock = std::chrono::steady_clock;
 struct BenchmarkOptions {
   std::string directory = "/var/tmp";
   bool is_persistent = false;
-  std::vector<std::string> phases = {"populate", "create", "allocate", "mknod", "stat",    "storm",
-                                     "herd",     "large",  "silence",  "wipe",  "failover"};
+  std::vector<std::string> phases = {"populate", "create", "allocate", "mknod",   "stat", "storm",
+                                     "herd",     "shared", "large",    "silence", "wipe", "failover"};
   uint64_t file_count = 500'000;
   uint32_t thread_count = 4;
   uint32_t request_count = 1024;  // In flight.
   uint32_t disks_per_server = 1;
   uint32_t flash_per_server = 0;
+  uint32_t node_count = 4000;
   uint64_t checkpoint_file_mib = 2;
   double duration_s = 3;
 };
@@ -33,6 +34,7 @@ constexpr uint32_t kStorageServerCount = 64;
 constexpr uint32_t kDirectoryCount = 64;
 constexpr uint32_t kProcessCount = 2000;
 constexpr uint32_t kCheckpointFileCount = 128'000;
+constexpr uint32_t kSharedFileCount = 1000;
 
 // Performs operation number `index` and then runs the task.
 using Step = std::function<void(RetryingClient&, uint64_t index, Task done)>;
@@ -45,6 +47,7 @@ struct Load {
   uint64_t end_index = UINT64_MAX;
   Duration duration = 24h;
   Step step;
+  const std::atomic<bool>* is_stopped = nullptr;  // Ends the load early.
 };
 
 template <typename Request, typename Next>
@@ -56,7 +59,10 @@ void CallOrAbort(RetryingClient& client, Request request, Next next) {
 }
 
 void OpenAndClose(RetryingClient& client, OpenRequest request, Task done) {
+  request.accepts_unlogged_handle = client.accepts_unlogged_handles;
   CallOrAbort(client, std::move(request), [&client, done = std::move(done)](const OpenReply& open) mutable {
+    client.accepts_unlogged_handles |= open.has_shared_handle;
+    if (open.is_unlogged) return done();
     CallOrAbort(client, CloseRequest{.file = open.file.capability.file, .handle = open.handle},
                 [done = std::move(done)](EmptyReply) mutable { done(); });
   });
@@ -128,6 +134,7 @@ class Benchmark {
     if (phase == "stat") MeasureStats();
     if (phase == "storm") MeasureStorm();
     if (phase == "herd") MeasureHerds();
+    if (phase == "shared") MeasureSharedFiles();
     if (phase == "large") MeasureLargeFile();
     if (phase == "failover") MeasureFailover();
     std::atomic<bool> is_printed = false;
@@ -165,7 +172,8 @@ class Benchmark {
     uint32_t active_count = load.request_count / load.thread_count;
     const std::function<void(RetryingClient&)> run_next = [&](RetryingClient& client) {
       const Clock::time_point start_time = Clock::now();
-      const uint64_t index = start_time < end_time ? next_index++ : UINT64_MAX;
+      const bool is_stopped = start_time >= end_time || (load.is_stopped != nullptr && *load.is_stopped);
+      const uint64_t index = !is_stopped ? next_index++ : UINT64_MAX;
       if (index >= load.end_index) return --active_count == 0 ? loop->Stop() : void();
       load.step(client, index, [&, start_time] {
         latencies.push_back(Clock::now() - start_time);
@@ -259,8 +267,25 @@ class Benchmark {
     RunLoad(load);
   }
 
-  // The maximum latency is the stall. The phase "large" creates the groups that must be repaired.
+  // Gives each disk a group with each of its partners, as a cluster in use has.
+  void CreateAllGroups() {
+    const OpenReply open = Call(MakeCreate("all-groups"));
+    for (uint32_t matching = 1; matching <= 31; ++matching) {
+      Call(GetSegmentsRequest{.file = open.file.capability.file,
+                              .handle = open.handle,
+                              .first_index = 16 * matching,
+                              .allocate = true});
+      std::this_thread::sleep_for(100ms);
+    }
+    const ClusterMap map = Call(GetClusterStatusRequest()).map;
+    fmt::print("{} groups; the map has {} bytes\n", map.groups.size(), Encode(map).size());
+    std::this_thread::sleep_for(1s);
+  }
+
+  // The maximum latency is the stall.
   void MeasureSilentServer() {
+    CreateAllGroups();
+    RunLoad(MakeOpenLoad("open-before-silence", 2s));
     storage_loop_->PostFromAnyThread([this] { storage_.silent_server_count = 1; });
     RunLoad(MakeOpenLoad("open-with-silent-server", 5s));
     storage_loop_->PostFromAnyThread([this] { storage_.silent_server_count = 0; });
@@ -325,6 +350,40 @@ class Benchmark {
     load.name = "herd-create";
     load.step = MakeCreateLoad("").step;
     RunLoad(load);
+  }
+
+  // Each node opens and closes the same files one after another, as at the start of a Python job.
+  void MeasureSharedFiles() {
+    const auto get_path = [](uint64_t index) {
+      return fmt::format("d0/library.{}", index % kSharedFileCount);
+    };
+    RunLoad({.name = "create-shared-files",
+             .request_count = 64,
+             .end_index = kSharedFileCount,
+             .step = [&](RetryingClient& client, uint64_t index, Task done) {
+               OpenAndClose(client, MakeCreate(get_path(index)), std::move(done));
+             }});
+    std::atomic<bool> is_stopped = false;
+    std::thread other_job([&] {
+      RunLoad({.name = "other-job-meanwhile",
+               .step =
+                   [this](RetryingClient& client, uint64_t, Task done) {
+                     CreateAllocateAndClose(client, GetFilePath(file_count_++), 2 * kMiB, std::move(done));
+                   },
+               .is_stopped = &is_stopped});
+    });
+    RunLoad({.name = "shared-open+close",
+             .thread_count = options_.thread_count,
+             .client_count = options_.node_count,
+             .request_count = options_.node_count,
+             .end_index = uint64_t{options_.node_count} * kSharedFileCount,
+             .duration = 40s,
+             .step = [&](RetryingClient& client, uint64_t index, Task done) {
+               OpenAndClose(client, {.path = {.path = get_path(index / options_.node_count)}},
+                            std::move(done));
+             }});
+    is_stopped = true;
+    other_job.join();
   }
 
   void MeasureLargeFile() {
@@ -413,6 +472,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("--flash-per-server", options.flash_per_server)->check(CLI::Range(0, 16));
   app.add_option("--file-mib", options.checkpoint_file_mib, "Size of the files of the allocate phase")
       ->check(CLI::Range(2, 65536));
+  app.add_option("--nodes", options.node_count, "Clients of the shared phase")->check(CLI::Range(64, 20'000));
   app.add_option("--seconds", options.duration_s, "Duration of a timed load")->check(CLI::Range(0.1, 3600.0));
   CLI11_PARSE(app, argument_count, arguments);
 

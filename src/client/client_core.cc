@@ -116,10 +116,16 @@ void CallOpen(ClientContext& context, OpenRequest request, uint64_t write_behind
               const Deadline& deadline, Callback<std::shared_ptr<FileHandle>> done) {
   const LeaseTicket ticket = context.leases.CreateTicket();
   request.lease_epoch = ticket.epoch;
+  request.accepts_unlogged_handle = context.session.accepts_unlogged_handles();
   context.metadata.Call(
       request, deadline,
       [&context, request, ticket, write_behind_bytes, deadline, handle = context.metadata.GetNextSequence(),
+       recall_count = context.session.recall_count(),
        done = std::move(done)](Result<OpenReply> reply) mutable {
+        // A recall that has overtaken the reply may have been acknowledged without this handle.
+        if (reply && reply->is_unlogged && recall_count != context.session.recall_count())
+          return CallOpen(context, std::move(request), write_behind_bytes, deadline, std::move(done));
+        if (reply && reply->has_shared_handle) context.session.AcceptUnloggedHandles();
         if (!reply && reply.error().code == ErrorCode::kWouldBlock &&
             std::exchange(request.checks_execution, false)) {
           const auto repeat = [&context, request, write_behind_bytes,
@@ -301,7 +307,7 @@ bool ClientCore::IsIdle(size_t handle_count) const {
 
 SavedSession ClientCore::SaveSession() const {
   return {context_->metadata.client_id(), context_->metadata.GetNextSequence(),
-          context_->leases.incarnation()};
+          context_->leases.incarnation(), context_->session.accepts_unlogged_handles()};
 }
 
 std::shared_ptr<FileHandle> ClientCore::RestoreHandle(const SavedHandle& saved) {
@@ -310,10 +316,12 @@ std::shared_ptr<FileHandle> ClientCore::RestoreHandle(const SavedHandle& saved) 
                             .is_writable = saved.is_writable,
                             .is_for_execution = saved.is_for_execution,
                             .keeps_access_time = saved.keeps_access_time};
-  return CreateFileHandle(
-      *context_, request,
-      {.handle = saved.id, .file = saved.view, .buffer_grant_number = saved.buffer_grant_number},
-      LeaseTicket(), saved.write_behind_bytes, &saved);
+  return CreateFileHandle(*context_, request,
+                          {.handle = saved.id,
+                           .file = saved.view,
+                           .buffer_grant_number = saved.buffer_grant_number,
+                           .is_unlogged = saved.is_unlogged},
+                          LeaseTicket(), saved.write_behind_bytes, &saved);
 }
 
 void ClientCore::CloseSession(const CallOptions& options, Callback<void> done) {

@@ -26,6 +26,7 @@ HandleState::HandleState(ClientContext& context, const OpenRequest& request, con
                     .is_writable = request.is_writable,
                     .is_for_execution = request.is_for_execution},
       id_(reply.handle),
+      is_unlogged_(reply.is_unlogged),
       source_{NoteTracker(ClientId{context.executor.GenerateRandom()}, context.executor.GetTime())},
       report_(report) {
   SetCapability(reply.file.capability);
@@ -49,7 +50,8 @@ SavedHandle HandleState::Save() const {
           .report = report_,
           .locks = locks_,
           .has_lost_lock = has_lost_lock_,
-          .leader_clock_offset = leader_clock_.GetOffset()};
+          .leader_clock_offset = leader_clock_.GetOffset(),
+          .is_unlogged = is_unlogged_};
 }
 
 void HandleState::RecordLeaderState(TimePoint send_time, const OpenReply& reply) {
@@ -201,7 +203,8 @@ void HandleState::RestoreState(const SavedHandle& saved) {
 
 void HandleState::Reopen(HandleId lost_id, const Deadline& deadline, Callback<void> done) {
   if (id_ != lost_id) return done({});
-  if (std::exchange(lost_id_, lost_id) != lost_id) {
+  // An unlogged handle stays usable while it is replaced.
+  if (!is_unlogged_ && std::exchange(lost_id_, lost_id) != lost_id) {
     ++loss_count_;
     may_be_lost_ = true;
   }
@@ -228,6 +231,10 @@ void HandleState::RecordLockLoss() {
 
 void HandleState::HandleReopenReply(TimePoint send_time, Result<OpenReply> reply) {
   if (!reply || !reply->has_restored_locks) RecordLockLoss();
+  if (is_unlogged_ && (reply || ClassifyError(reply.error().code) == ErrorClass::kPermanent)) {
+    is_unlogged_ = false;
+    may_be_lost_ |= !reply;
+  }
   if (reply) {
     id_ = reply->handle;
     const std::vector<GenerationRange>& lost_generations = reply->file.lost_generations;
@@ -303,6 +310,7 @@ void HandleState::SendClose(Callback<void> done) {
                                      const Result<void>&) mutable { self->SendClose(std::move(done)); });
     return;
   }
+  if (is_unlogged_) return context_.PostResult(std::move(done), {});
   CloseRequest request{.context = caller(), .file = file(), .handle = id_, .report = report_};
   request.context.is_background = !is_writable() || context_.options.closes_in_background;
   context_.metadata.Call(

@@ -21,13 +21,15 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   bool is_readable() const { return open_request_.is_readable || open_request_.is_for_execution; }
   bool is_writable() const { return open_request_.is_writable; }
   bool is_closed() const { return is_closed_; }
+  bool is_unlogged() const { return is_unlogged_; }  // See OpenReply.
   const Capability& capability() const { return capability_; }
   UserLocks& user_locks() const { return user_locks_; }  // Those of its opener.
   RequestSource& source() { return source_; }
   // Returns the fields that this object knows.
   SavedHandle Save() const;
 
-  // Sends `request` with this handle. If the session has lost the handle, opens the file again first.
+  // Sends `request` with this handle. If it is unlogged or the session has lost it, opens the file again
+  // first.
   template <typename Request>
   void CallWithHandle(Request request, const Deadline& deadline, Callback<typename Request::Reply> done) {
     request.context = caller();
@@ -47,6 +49,8 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
                CallWithHandle(std::move(request), deadline, std::move(done));
              });
     };
+    if (is_unlogged_ && !is_closed_)
+      return handle_reply(MakeError(ErrorCode::kStaleHandle, "handle {} is unlogged", id_));
     context_.metadata.Call(std::move(request), deadline, std::move(handle_reply));
   }
 
@@ -148,6 +152,7 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   UserLocks& user_locks_;
   OpenRequest open_request_;  // Opens the same file by id.
   HandleId id_;
+  bool is_unlogged_;
   bool is_closed_ = false;
   bool may_be_lost_ = false;
   TimePoint confirmed_until_;

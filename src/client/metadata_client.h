@@ -102,6 +102,8 @@ class MetadataClient {
       request.context.id.completed_below = client.sequences_.completed_below();
       request.context.lock_handle = lock_handle;
       request.context.loss_map_version = client.loss_map_version_;
+      if constexpr (std::is_same_v<Request, OpenRequest>)
+        request.accepts_unlogged_handle &= !may_have_taken_effect;
       client.leader_.Send(request, timeout, [&client, call_id](Result<typename Request::Reply> reply) {
         if (!reply) return client.HandleFailure(call_id, std::move(reply.error()));
         client.reply_time_ = client.executor_.GetTime();

@@ -13,6 +13,7 @@ struct SavedSession {
   ClientId client;
   uint64_t next_sequence = 0;  // Of metadata mutations.
   uint64_t lease_incarnation = 0;
+  bool accepts_unlogged_handles = false;
 };
 
 struct SavedHandle {
@@ -31,6 +32,7 @@ struct SavedHandle {
   std::vector<FileLock> locks;  // Set through this handle.
   bool has_lost_lock = false;
   Duration leader_clock_offset{};
+  bool is_unlogged = false;
 };
 
 }  // namespace fairfs

@@ -8,7 +8,15 @@
 namespace fairfs {
 
 Session::Session(ClientContext& context)
-    : context_(context), executor_(context.executor), metadata_(context.metadata) {}
+    : context_(context), executor_(context.executor), metadata_(context.metadata) {
+  const std::optional<SavedSession>& saved = context.options.saved_session;
+  if (saved && saved->accepts_unlogged_handles) AcceptUnloggedHandles();
+}
+
+void Session::AcceptUnloggedHandles() {
+  accepts_unlogged_handles_ = true;
+  ScheduleKeepAlive();
+}
 
 uint64_t Session::AddHandle(std::shared_ptr<HandleState> handle) {
   if (handles_.empty()) {
@@ -57,6 +65,7 @@ void Session::CheckHandles() {
 
 void Session::Close(bool has_leases, const Deadline& deadline, Callback<void> done) {
   handles_.clear();
+  accepts_unlogged_handles_ = false;
   if (!metadata_.HasSession() && !has_leases)
     return executor_.Post([done = std::move(done)]() mutable { done({}); });
   metadata_.Call(CloseSessionRequest{{.credentials = metadata_.last_credentials()}}, deadline,
@@ -64,39 +73,55 @@ void Session::Close(bool has_leases, const Deadline& deadline, Callback<void> do
 }
 
 void Session::ScheduleKeepAlive() {
-  if (handles_.empty() || std::exchange(is_keep_alive_pending_, true)) return;
+  if (!NeedsKeepAlives() || std::exchange(is_keep_alive_pending_, true)) return;
   executor_.ScheduleAfter(interval_, [this] { SendKeepAlive(); });
 }
 
+bool Session::ReplaceRecalledHandles() {
+  if (recall_.files.empty()) return true;
+  bool is_complete = true;
+  for (const auto& [key, handle] : handles_) {
+    if (!handle->is_unlogged() || !std::ranges::binary_search(recall_.files, handle->file())) continue;
+    is_complete = false;
+    handle->RequestConfirmation();
+  }
+  return is_complete;
+}
+
 void Session::SendKeepAlive() {
-  if (handles_.empty()) {
+  if (!NeedsKeepAlives()) {
     is_keep_alive_pending_ = false;
     return;
   }
-  metadata_.Call(
-      KeepAliveRequest{{.credentials = metadata_.last_credentials()}, context_.options.description},
-      {executor_.GetTime() + kSessionTimeout},
-      [this, send_time = executor_.GetTime()](Result<KeepAliveReply> reply) {
-        is_keep_alive_pending_ = false;
-        interval_ = std::max(reply ? reply->interval : 0s, kKeepAliveInterval);
-        ScheduleKeepAlive();
-        if (!reply) return;
-        RecordLeaderState(send_time, *reply);
-        const bool has_expired = std::exchange(expiry_count_, reply->expiry_count) != reply->expiry_count;
-        if (has_expired) spdlog::warn("the fairfs session expired and lost its locks");
-        // The leader forgets `expiry_count` after twice kMaxRetryAge.
-        const bool is_count_ambiguous = std::exchange(may_count_have_restarted_, false);
-        const bool may_have_expired =
-            executor_.GetTime() - std::exchange(contact_time_, send_time) >= kMaxRetryAge ||
-            is_count_ambiguous;
-        for (const auto& [key, handle] : handles_) {
-          // A restored leader counts no expiry of a session that began after the backup.
-          if (has_expired || may_have_expired || !handle->IsConfirmedIn(reply->restore_stamp))
-            handle->MarkPossiblyLost();
-          handle->ExtendConfirmation(send_time + ComputeSessionLease(interval_));
-          handle->Maintain();
-        }
-      });
+  metadata_.Call(KeepAliveRequest{{.credentials = metadata_.last_credentials()},
+                                  context_.options.description,
+                                  ReplaceRecalledHandles() ? recall_.id : 0},
+                 {executor_.GetTime() + kSessionTimeout},
+                 [this, send_time = executor_.GetTime()](Result<KeepAliveReply> reply) {
+                   is_keep_alive_pending_ = false;
+                   interval_ = std::max(reply ? reply->interval : 0s, kKeepAliveInterval);
+                   ScheduleKeepAlive();
+                   if (!reply) return;
+                   RecordLeaderState(send_time, *reply);
+                   const bool has_expired =
+                       std::exchange(expiry_count_, reply->expiry_count) != reply->expiry_count;
+                   if (has_expired) spdlog::warn("the fairfs session expired and lost its locks");
+                   // The leader forgets `expiry_count` after twice kMaxRetryAge.
+                   const bool is_count_ambiguous = std::exchange(may_count_have_restarted_, false);
+                   const bool may_have_expired =
+                       executor_.GetTime() - std::exchange(contact_time_, send_time) >= kMaxRetryAge ||
+                       is_count_ambiguous;
+                   for (const auto& [key, handle] : handles_) {
+                     // A restored leader counts no expiry of a session that began after the backup.
+                     if (has_expired || may_have_expired || !handle->IsConfirmedIn(reply->restore_stamp))
+                       handle->MarkPossiblyLost();
+                     handle->ExtendConfirmation(send_time + ComputeSessionLease(interval_));
+                     handle->Maintain();
+                   }
+                   if (reply->recall && reply->recall->id != recall_.id) ++recall_count_;
+                   recall_ = std::move(reply->recall).value_or(HandleRecall());
+                   ReplaceRecalledHandles();
+                 });
 }
 
 }  // namespace fairfs

@@ -1,4 +1,4 @@
-// Keeps the client's metadata session alive while it has open handles.
+// Keeps the client's metadata session alive while it has open handles, or may get unlogged ones.
 #pragma once
 
 #include <map>
@@ -28,6 +28,11 @@ class Session {
   void RemoveHandle(uint64_t key) { handles_.erase(key); }
   void DiscardWaiters();
   size_t GetHandleCount() const { return handles_.size(); }
+  // See OpenRequest::accepts_unlogged_handle. From now on the session is kept alive also without handles.
+  void AcceptUnloggedHandles();
+  bool accepts_unlogged_handles() const { return accepts_unlogged_handles_; }
+  // The number of distinct HandleRecalls that have arrived.
+  uint64_t recall_count() const { return recall_count_; }
   // For a new lease epoch: checks the handles that write or have locks, if the session may have expired.
   void CheckHandles();
   // With `has_leases`, tells the leader also if no session has started.
@@ -35,7 +40,10 @@ class Session {
 
  private:
   void ScheduleKeepAlive();
+  bool NeedsKeepAlives() const { return !handles_.empty() || accepts_unlogged_handles_; }
   void SendKeepAlive();
+  // Starts to replace the unlogged handles that `recall_` names. Returns true if there are none.
+  bool ReplaceRecalledHandles();
   void CorrectClock(HandleState& handle);
   void RecordLeaderState(TimePoint send_time, const KeepAliveReply& reply);
 
@@ -52,6 +60,9 @@ class Session {
   bool is_keep_alive_pending_ = false;
   ReportClockSample clock_sample_;
   bool is_sampling_clock_ = false;
+  bool accepts_unlogged_handles_ = false;
+  HandleRecall recall_;  // From the last keep-alive reply.
+  uint64_t recall_count_ = 0;
 };
 
 }  // namespace fairfs

@@ -21,9 +21,10 @@ constexpr Duration kWriterGraceTime = kLeaseExpiryTime;
 // A writer skips its notices once most storage servers have heard no leader for this long.
 constexpr Duration kUnannouncedWriteDelay = kLeaseExpiryTime + kHeartbeatInterval;
 
-// No holder caches `handle_count`, which an open for reading changes, or `append_floor`.
+// No holder caches the fields that an open for reading changes, or `append_floor`.
 size_t ComputeInodeDigest(Inode inode) {
   inode.handle_count = 0;
+  inode.has_shared_handle = false;
   inode.ClearAppendFloor();
   inode.unwritten_checksum.reset();  // Present only in the stored value.
   return absl::HashOf(Encode(inode));

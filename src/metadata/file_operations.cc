@@ -12,6 +12,7 @@
 #include "metadata/paths.h"
 #include "metadata/restore_auditor.h"
 #include "metadata/segment_mover.h"
+#include "metadata/shared_handle_table.h"
 #include "protocol/migration.h"
 #include "protocol/retirement.h"
 #include "replication/group_recovery.h"
@@ -248,6 +249,38 @@ Result<Inode> OpenExistingFile(Operation& operation, Inode inode, const OpenRequ
   return inode;
 }
 
+bool IsPlainRead(const OpenRequest& request) {
+  return request.is_readable && !request.is_writable && !request.create && !request.truncate &&
+         !request.reopen_capability;
+}
+
+// Logs the handle that `request` opens, and `inode`.
+void StoreHandle(Operation& operation, const OpenRequest& request, Inode& inode, HandleRecord handle) {
+  Transaction& transaction = operation.transaction;
+  if (request.is_writable) {
+    // After a failure, the first write asks for the segment again and gets the error.
+    if (!inode.first_segment) std::ignore = AllocateSegment(operation, inode, 0, 0);
+    RecordWriterUid(operation, inode, request.reopen_capability && !request.will_prepare_write);
+    ++inode.writer_count;
+    inode.writer_job = MakeJobId(operation.context.job);
+  }
+  ++inode.handle_count;
+  StoreInode(transaction, inode);
+  const RequestId& id = operation.context.id;
+  handle.clock_offset = operation.clock_offset;
+  handle.is_indexed = !operation.peer.is_server && id.sequence > kMaxUnindexedHandle;
+  if (handle.is_indexed)
+    transaction.Put(MakeKey(Table::kFileHandle, id.client, handle.file, id.sequence), id.sequence);
+  transaction.Put(MakeKey(Table::kHandle, id.client, id.sequence), handle);
+}
+
+// The short segments count only as far as the file's size reaches.
+uint32_t CountOpenReplySegments(const Inode& inode) {
+  return std::clamp<uint64_t>(GetSegmentIndex(inode.attributes.size, inode.segment_size) + 1,
+                              kOpenReplySegmentCount,
+                              kOpenReplySegmentCount + inode.segment_size.CountShortSegments());
+}
+
 }  // namespace
 
 void PrepareLayout(Operation& operation, const Inode& inode, SegmentLayout& layout) {
@@ -309,26 +342,16 @@ Result<OpenReply> Execute(Operation& operation, const OpenRequest& request) {
   if (!inode) return ForwardError(inode);
 
   Transaction& transaction = operation.transaction;
-  // After a failure, the first write asks for the segment again and gets the error.
-  if (request.is_writable && !inode->first_segment) std::ignore = AllocateSegment(operation, *inode, 0, 0);
-  if (request.is_writable)
-    RecordWriterUid(operation, *inode, request.reopen_capability && !request.will_prepare_write);
-  ++inode->handle_count;
-  if (request.is_writable) {
-    ++inode->writer_count;
-    inode->writer_job = MakeJobId(operation.context.job);
-  }
-  StoreInode(transaction, *inode);
   const RequestId& id = operation.context.id;
-  HandleRecord handle{inode->GetId(), request.is_readable, request.is_writable};
-  handle.clock_offset = operation.clock_offset;
-  handle.is_indexed = !operation.peer.is_server && id.sequence > kMaxUnindexedHandle;
-  if (handle.is_indexed)
-    transaction.Put(MakeKey(Table::kFileHandle, id.client, handle.file, id.sequence), id.sequence);
-  transaction.Put(MakeKey(Table::kHandle, id.client, id.sequence), handle);
+  const HandleRecord handle{inode->GetId(), request.is_readable, request.is_writable};
+  SharedHandleTable& shared_handles = operation.shared_handles;
+  const bool is_shared = IsPlainRead(request) && shared_handles.ShareHandle(transaction, id.client, *inode);
+  operation.is_unlogged = is_shared && request.accepts_unlogged_handle &&
+                          shared_handles.sessions().AllowUnloggedHandles(transaction, id.client);
+  if (!operation.is_unlogged) StoreHandle(operation, request, *inode, handle);
 
   inode->is_truncating = false;  // The reply describes the state after the truncation.
-  const uint32_t count = request.truncate ? 1 : kOpenReplySegmentCount;
+  const uint32_t count = request.truncate ? 1 : CountOpenReplySegments(*inode);
   return OpenReply{
       .handle = id.sequence,
       .is_created = is_created,
@@ -340,7 +363,9 @@ Result<OpenReply> Execute(Operation& operation, const OpenRequest& request) {
       .has_restored_locks = RestoreExpiredLocks(operation, inode->GetId(), request),
       .leader_clock = operation.cluster.ReadClock(),
       .report_time = transaction.time() + operation.clock_offset,
-      .loss_map_version = operation.cluster.loss_map_version()};
+      .loss_map_version = operation.cluster.loss_map_version(),
+      .has_shared_handle = is_shared,
+      .is_unlogged = operation.is_unlogged};
 }
 
 Result<EmptyReply> Execute(Operation& operation, const CloseRequest& request) {

@@ -92,6 +92,9 @@ void StoreInode(Transaction& transaction, const Inode& inode) {
 }
 
 void StoreOrDeleteInode(Transaction& transaction, const Inode& inode) {
+  if (inode.attributes.link_count == 0 && inode.has_shared_handle)
+    transaction.Put(MakeKey(Table::kSharedHandle, inode.GetId()),
+                    SharedHandleRecord{.is_file_removed = true});
   if (inode.attributes.link_count != 0 || inode.handle_count != 0) return StoreInode(transaction, inode);
   Inode dormant = inode;
   std::ignore = SetDormant(transaction, dormant, true, [] {});

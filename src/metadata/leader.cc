@@ -249,8 +249,15 @@ void Leader::ExecuteRequests() {
 void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request) {
   const Route& route = *FindRoute(request->message.type);
   Transaction transaction(state_, /*may_block=*/request->prefetch_count >= kMaxPrefetchesPerRequest);
-  Operation operation{transaction, request->peer, request->context,         cluster_,
-                      mover_,      auditor_,      options_.sign_capability, request->credentials};
+  Operation operation{transaction,
+                      request->peer,
+                      request->context,
+                      cluster_,
+                      mover_,
+                      auditor_,
+                      shared_handles_,
+                      options_.sign_capability,
+                      request->credentials};
   operation.clock_offset = report_clock_.GetOffset();
   operation.may_wait = executor_.GetTime() - request->arrival_time < kMaxBlockedTime;
   leases_.BeginRequest(route.scope, request->context.id);
@@ -283,7 +290,7 @@ void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request) {
       route.scope == RequestScope::kNamespace) {
     DelayReply(leases_.holders().previous_term_barrier(), request->done);
   }
-  if (route.is_mutation) disk_witness_.DelayReply(request->done);
+  if (route.is_mutation && !operation.is_unlogged) disk_witness_.DelayReply(request->done);
   if (state_.IsConfirmed(transaction.required_batch())) return request->done(std::move(reply));
   state_.WaitUntilConfirmed(
       transaction.required_batch(),
@@ -307,7 +314,9 @@ Result<std::string> Leader::ExecuteMutation(Operation& operation, const Route& r
 
   Result<std::string> body = route.execute(*this, operation, message.body);
   if (!body) transaction.DiscardWrites();
-  if (transaction.IsAborted() || (!body && body.error().code == ErrorCode::kUnavailable)) return body;
+  if (transaction.IsAborted() ||
+      (body ? operation.is_unlogged : body.error().code == ErrorCode::kUnavailable))
+    return body;
   // Failures are recorded too, or a delayed duplicate could succeed after the client saw the failure.
   ReplyRecord record{.type = message.type, .awaited_truncation = operation.awaited_truncation};
   if (body) {
@@ -353,6 +362,7 @@ void Leader::ExpireBlockedRequests() {
 void Leader::HandleCommit(const WriteSet& writes) {
   cluster_.HandleCommit(writes);
   jobs_.HandleCommit(writes);
+  shared_handles_.HandleCommit(writes);
   reclaimer_.HandleCommit(writes);
   migrations_.attempts().HandleCommit(writes);
   queue_.SetJobTable(jobs_.GetTable());

@@ -18,6 +18,7 @@
 #include "metadata/restore_auditor.h"
 #include "metadata/segment_mover.h"
 #include "metadata/session_table.h"
+#include "metadata/shared_handle_table.h"
 #include "metadata/trash_reclaimer.h"
 
 namespace fairfs {
@@ -90,6 +91,7 @@ class Leader {
   JobActivityTable job_activity_{executor_};
   StorageContact storage_contact_{state_, cluster_.committed_map()};
   SessionTable sessions_;
+  SharedHandleTable shared_handles_{state_, sessions_};
   FileLeaseTable leases_{state_, cluster_.committed_map(), storage_contact_,
                          /*has_previous_sessions=*/sessions_.MayHaveActiveSessions()};
   ObjectReclaimer reclaimer_;

@@ -72,7 +72,8 @@ Result<KeepAliveReply> Leader::Serve(Operation& operation, const KeepAliveReques
                         cluster_.map().GetIdentity().restore_stamp,
                         cluster_.ReadClock(),
                         GetReportTime(),
-                        cluster_.loss_map_version()};
+                        cluster_.loss_map_version(),
+                        shared_handles_.HandleKeepAlive(operation.context.id.client, request)};
 }
 
 Result<EmptyReply> Leader::Serve(Operation& operation, const CloseSessionRequest& /*request*/) {

@@ -10,6 +10,7 @@ namespace fairfs {
 class ClusterState;
 class RestoreAuditor;
 class SegmentMover;
+class SharedHandleTable;
 
 // A handler is a function `Result<Reply> Execute(Operation&, const Request&)`. Its writes are discarded if
 // it fails, and it may be executed again, so it must change nothing but the transaction.
@@ -20,6 +21,7 @@ struct Operation {
   ClusterState& cluster;
   SegmentMover& mover;
   RestoreAuditor& auditor;
+  SharedHandleTable& shared_handles;
   const CapabilitySigner& sign_capability;
   const CallerCredentials& caller;
   Duration clock_offset{};  // Added to a wall time, it gives the time on the ReportClock.
@@ -30,6 +32,8 @@ struct Operation {
   std::optional<Truncation> awaited_truncation;
   // Set with `blocking_file` if the request waits for the release of this grant.
   std::optional<BufferGrantRecord> blocking_grant;
+  // Set with a success: the mutation has changed nothing, so a retry may be executed again.
+  bool is_unlogged = false;
   bool may_wait = true;  // False once `blocking_file` would no longer delay the request.
 
   const CallerCredentials& credentials() const { return caller; }

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "metadata/cluster_state.h"
+#include "metadata/shared_handle_table.h"
 
 namespace fairfs {
 namespace {
@@ -157,6 +158,8 @@ Result<Inode> LoadReachableInode(Operation& operation, FileId id) {
   const Result<bool> has_name = HasReachableName(operation, *inode);
   if (has_name.value_or(false) || (inode->handle_count != 0 && HasOpenHandle(operation, id))) return inode;
   FAIRFS_RETURN_IF_ERROR(has_name);
+  if (operation.shared_handles.RecallIfPossiblyOpen(operation.context.id.client, *inode))
+    return MakeError(ErrorCode::kUnavailable, "the unlogged handles of file {} are being recalled", id);
   return MakeError(ErrorCode::kPermissionDenied, "uid {} may not search a directory above inode {}",
                    operation.credentials().uid, id);
 }

@@ -13,6 +13,7 @@ enum class Table : char {
   kCodeTable = 'C',          // table: CodeSetTable, without its sets
   kDisk = 'D',               // disk: DiskInfo
   kGroup = 'G',              // group: GroupInfo
+  kSharedHandle = 'H',       // file: SharedHandleRecord, if Inode::has_shared_handle
   kJob = 'J',                // name: JobRecord
   kLeaseHolder = 'L',        // client: LeaseHolderRecord
   kPastMembership = 'M',     // the map version that replaced it: MembershipRecord
@@ -56,7 +57,7 @@ constexpr bool IsScanned(Table table) {
          table == Table::kQuota || table == Table::kGroupQuota || table == Table::kProjectQuota ||
          table == Table::kSegment || table == Table::kExtendedAttribute || table == Table::kOtherLinks ||
          table == Table::kTrash || table == Table::kTrashExpiry || table == Table::kFileHandle ||
-         table == Table::kAttempt;
+         table == Table::kAttempt || table == Table::kSharedHandle;
 }
 
 // Whether the leader acts on the table's writes when they commit.
@@ -64,7 +65,8 @@ constexpr bool IsObserved(Table table) {
   return table == Table::kCodeTable || table == Table::kCodeSet || table == Table::kAccount ||
          table == Table::kDisk || table == Table::kGroup || table == Table::kJob ||
          table == Table::kJobTableHeader || table == Table::kDeletion || table == Table::kTruncation ||
-         table == Table::kPastMembership || table == Table::kPool || table == Table::kAttempt;
+         table == Table::kPastMembership || table == Table::kPool || table == Table::kAttempt ||
+         table == Table::kSharedHandle;
 }
 
 // The first fields of SegmentLayout.
@@ -172,6 +174,7 @@ struct Inode {
   bool has_bases = false;  // A segment has had a base or a floor at some time.
   FileTime creation_time;  // Zero before format 5.
   std::optional<TrashState> trash;
+  bool has_shared_handle = false;  // It counts in `handle_count`. See SharedHandleTable.
 
   // A restore may have lost its bases.
   bool MayHaveEvictions() const { return has_bases || !lost_generations.empty(); }
@@ -285,6 +288,12 @@ struct HandleRecord {
   Duration clock_offset{};    // ReportClock::GetOffset at the open.
 };
 
+struct SharedHandleRecord {
+  static constexpr size_t kRequiredFieldCount = 1;
+
+  bool is_file_removed = false;
+};
+
 // The handles up to this id are found by one scan, so they are not indexed.
 inline constexpr uint64_t kMaxUnindexedHandle = 4096;
 
@@ -333,6 +342,7 @@ struct SessionRecord {
   // Until the session has expired, the client's requests are refused. See EvictClientRequest.
   bool is_evicted = false;
   bool is_powered_off = false;
+  bool has_unlogged_handles = false;  // Possibly, until the session ends. See SharedHandleTable.
 };
 
 // A client that may serve from its caches. A new leader waits for it.

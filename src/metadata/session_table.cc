@@ -177,6 +177,31 @@ void SessionTable::RecordReply(Transaction& transaction, const RequestId& id, co
   transaction.Put(MakeKey(Table::kReply, id.client, id.sequence), reply);
 }
 
+bool SessionTable::AllowUnloggedHandles(Transaction& transaction, ClientId client) {
+  const auto entry = sessions_.find(client);
+  if (entry == sessions_.end() || entry->second.record.state != SessionState::kActive) return false;
+  Session& session = entry->second;
+  if (!std::exchange(session.record.has_unlogged_handles, true)) {
+    StoreRecord(client, session.record);
+    session.unlogged_handle_batch = state_.GetOpenBatch();
+  }
+  transaction.DependOnBatch(session.unlogged_handle_batch);
+  return true;
+}
+
+bool SessionTable::HasUnloggedHandles(ClientId client) const {
+  const auto entry = sessions_.find(client);
+  return entry != sessions_.end() && entry->second.record.has_unlogged_handles;
+}
+
+std::vector<ClientId> SessionTable::ListUnloggedHandleOwners() const {
+  std::vector<ClientId> clients;
+  for (const auto& [client, session] : sessions_) {
+    if (session.record.has_unlogged_handles) clients.push_back(client);
+  }
+  return clients;
+}
+
 bool SessionTable::Close(ClientId client) {
   const auto entry = sessions_.find(client);
   if (entry == sessions_.end()) return false;
@@ -357,7 +382,8 @@ size_t SessionTable::ReleasePage(ClientId client) {
     record.state = SessionState::kExpired;
   }
   if (!IsReleasing(record.state)) record.is_evicted = record.is_powered_off = false;
-  if (!locked_files.empty() || !handles.empty()) ++record.expiry_count;
+  const bool had_unlogged_handles = std::exchange(record.has_unlogged_handles, false);
+  if (!locked_files.empty() || !handles.empty() || had_unlogged_handles) ++record.expiry_count;
   transaction.Put(MakeKey(Table::kSession, client), record);
   transaction.Submit();
   return transaction.read_byte_count();

@@ -18,6 +18,7 @@ class SessionTable {
  public:
   SessionTable(SpeculativeState& state, StorageContact& storage_contact, const ClusterState& cluster);
 
+  bool is_loaded() const { return is_loaded_; }
   size_t CountActiveSessions() const;
   // Also true until all sessions have been read.
   bool MayHaveActiveSessions() const;
@@ -36,6 +37,12 @@ class SessionTable {
   // Records the outcome of a mutation for which FindReply found none. The caller submits `transaction`.
   void RecordReply(Transaction& transaction, const RequestId& id, const Peer& peer, const ReplyRecord& reply);
 
+  // Returns false unless the session is active. Otherwise makes `transaction` depend on the record that lets
+  // the session have unlogged handles.
+  bool AllowUnloggedHandles(Transaction& transaction, ClientId client);
+  bool HasUnloggedHandles(ClientId client) const;
+  std::vector<ClientId> ListUnloggedHandleOwners() const;
+
   // Releases the session; a large one is finished in the background. Returns false if there is none.
   bool Close(ClientId client);
 
@@ -47,6 +54,7 @@ class SessionTable {
     SessionRecord record;
     TimePoint request_time;
     std::optional<absl::btree_set<uint64_t>> reply_sequences;  // Read from the store at first use.
+    uint64_t unlogged_handle_batch = 0;                        // Has set SessionRecord::has_unlogged_handles.
   };
 
   // Reading all at once could outlast the leader's lease.

@@ -151,6 +151,7 @@ class RetryingClient {
   }
 
   RequestContext context;
+  bool accepts_unlogged_handles = false;  // For the caller, which acts as a client with a session would.
 
  private:
   Executor& executor_;

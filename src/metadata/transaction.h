@@ -37,6 +37,7 @@ class Transaction {
   // The last batch that this transaction depends on.
   uint64_t required_batch() const { return required_batch_; }
   void DependOnOpenBatch() { required_batch_ = state_.GetOpenBatch(); }
+  void DependOnBatch(uint64_t batch) { required_batch_ = std::max(required_batch_, batch); }
   void AllowBlocking() { may_block_ = true; }
   // Aborts unless all `keys` are in memory or blocking is allowed, so that they are prefetched in parallel.
   void Require(std::vector<std::string> keys);

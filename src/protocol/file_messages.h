@@ -64,6 +64,11 @@ struct OpenReply {
   ClockReading leader_clock;        // See WriteRequest::send_time.
   WallTime report_time;             // See KeepAliveReply.
   uint64_t loss_map_version = 0;    // See RequestContext.
+  // Many clients read the file, so the client should set OpenRequest::accepts_unlogged_handle from now on.
+  bool has_shared_handle = false;
+  // The leader keeps the file but has no record of `handle`. That needs no CloseRequest, and must be replaced
+  // by a reopen before any request names it. See metadata/shared_handle_table.h.
+  bool is_unlogged = false;
 };
 
 // Opens a regular file (kIsDirectory for a directory). The handle keeps an unlinked file alive. While a
@@ -100,6 +105,10 @@ struct OpenRequest {
   // client gets its locks of the file back unless a conflicting one has been granted since.
   HandleId expired_lock_handle = 0;
   uint64_t expired_lock_generation = 0;
+  // The client acknowledges each HandleRecall until its session ends, also while it has no handle. Must be
+  // false once an earlier attempt may still be executed, which could leave a logged handle that nobody
+  // closes.
+  bool accepts_unlogged_handle = false;
 };
 
 struct SetBufferingReply {
@@ -333,6 +342,14 @@ struct ListLocksRequest {
   uint64_t owner = 0;
 };
 
+// Tells a client to replace its unlogged handles of `files`.
+struct HandleRecall {
+  static constexpr size_t kRequiredFieldCount = 2;
+
+  uint64_t id = 0;
+  std::vector<FileId> files;  // Sorted.
+};
+
 struct KeepAliveReply {
   static constexpr size_t kRequiredFieldCount = 2;
 
@@ -345,6 +362,7 @@ struct KeepAliveReply {
   ClockReading leader_clock;      // See WriteRequest::send_time.
   WallTime report_time;           // On the clock that orders write reports and explicit modification times.
   uint64_t loss_map_version = 0;  // See RequestContext.
+  std::optional<HandleRecall> recall;
 };
 
 // Sent periodically by a client that has handles or locks.
@@ -352,7 +370,8 @@ struct KeepAliveRequest {
   FAIRFS_METADATA_REQUEST(557, KeepAliveReply, false, kOther);
 
   RequestContext context;
-  std::string description;  // For ListClientsRequest, unless it is empty.
+  std::string description;           // For ListClientsRequest, unless it is empty.
+  uint64_t acknowledged_recall = 0;  // See HandleRecall.
 };
 
 // Releases the session's handles and locks. The client id must not be used again. Idempotent.
