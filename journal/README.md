@@ -64,6 +64,7 @@ the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each
 
 - [The metadata log](metadata-log.md)
 - [The metadata leader on thousands of disks](metadata-scale.md)
+- [Opens for reading without log entries](unlogged-opens.md)
 - [Restarting etcd members and metadata servers](consensus-recovery.md)
 - [Bursts of truncations](truncation-bursts.md)
 - [Appends whose client stalls or dies](appends.md)
