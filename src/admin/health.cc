@@ -205,6 +205,15 @@ Problems ListRedundancyWarnings(const ClusterStatus& status) {
 Problems ListWarnings(const ClusterConfig& config, const ClusterStatus& status) {
   Problems warnings = ListRedundancyWarnings(status);
   std::ranges::move(ListPoolWarnings(status.map), std::back_inserter(warnings));
+  std::map<ServerId, WallTime> maintenance_end_times;
+  for (const DiskInfo& disk : status.map.disks) {
+    if (disk.maintenance_end_time) maintenance_end_times[disk.server] = *disk.maintenance_end_time;
+  }
+  for (const auto& [server, end_time] : maintenance_end_times) {
+    warnings.push_back(fmt::format(
+        "storage server {} is in maintenance for {} more minutes, so its data is not copied", server,
+        std::chrono::ceil<std::chrono::minutes>(end_time - std::chrono::system_clock::now()).count()));
+  }
   for (const DiskInfo& disk : status.map.disks) {
     if (!disk.is_up || !disk.is_slow) continue;
     warnings.push_back(fmt::format("disk {} ({} on storage server {}) is much slower than its peers", disk.id,

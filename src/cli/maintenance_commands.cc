@@ -77,7 +77,9 @@ Result<uint64_t> CountGroupBytes(AdminClient& client, ClusterMap& map, GroupId i
     if (group == nullptr) break;
     const GroupMember& member = group->members[attempt % group->members.size()];
     if (member.is_synced && map.disks[member.disk.value].is_up) {
-      if (const auto objects = ListGroupObjects(client, map, *group, member.disk, /*max_failure_count=*/1)) {
+      const auto objects = ListGroupObjects(client, map, *group, member.disk, /*max_failure_count=*/1);
+      if (!objects && objects.error().code == ErrorCode::kNotPermitted) return ForwardError(objects);
+      if (objects) {
         uint64_t byte_count = 0;
         for (const ObjectSummary& object : *objects) byte_count += object.data_bytes;
         return byte_count;

@@ -1,5 +1,6 @@
 #include "client/job_identity.h"
 
+#include "common/batch_jobs.h"
 #include "common/file_io.h"
 #include "common/units.h"
 
@@ -29,6 +30,16 @@ std::string_view FindFirstComponent(std::string_view id, std::string_view enviro
   return id;
 }
 
+// Returns the number of a PBS job, without its server and its array index, or "".
+std::string_view FindPbsJobId(std::string_view cgroups, std::string_view environment) {
+  // Version 1 has /pbs_jobs.service/jobid/ID.SERVER, and version 2 /pbs_jobs.service/jobs/ID.
+  for (const std::string_view directory : {"/pbs_jobs.service/jobid/", "/pbs_jobs.service/jobs/"}) {
+    if (const size_t position = cgroups.find(directory); position != std::string_view::npos)
+      return GetLeadingDigits(cgroups.substr(position + directory.size()));
+  }
+  return GetLeadingDigits(FindEnvironmentValue(environment, "PBS_JOBID"));
+}
+
 }  // namespace
 
 std::string_view FindEnvironmentValue(std::string_view environment, std::string_view name) {
@@ -48,10 +59,14 @@ std::string IdentifyJob(std::string_view cgroups, std::string_view environment) 
   std::string_view id =
       job == std::string_view::npos ? "" : GetLeadingDigits(cgroups.substr(job + kJobComponent.size()));
   if (id.empty()) id = GetLeadingDigits(FindEnvironmentValue(environment, kJobIdVariable));
-  if (id.empty()) return std::string(FindEnvironmentValue(environment, "FAIRFS_JOB"));
+  if (id.empty()) {
+    const std::string_view pbs_id = FindPbsJobId(cgroups, environment);
+    return pbs_id.empty() ? std::string(FindEnvironmentValue(environment, "FAIRFS_JOB"))
+                          : fmt::format("{}{}", kPbsJobPrefix, pbs_id);
+  }
   const std::string_view cluster = FindEnvironmentValue(environment, kClusterVariable);
-  return fmt::format("slurm.{}{}{}", FindFirstComponent(id, environment), cluster.empty() ? "" : ".",
-                     cluster);
+  return fmt::format("{}{}{}{}", kSlurmJobPrefix, FindFirstComponent(id, environment),
+                     cluster.empty() ? "" : ".", cluster);
 }
 
 std::string ReadJobEnvironment(std::string_view process) {

@@ -10,7 +10,8 @@ namespace fairfs {
 std::string_view FindEnvironmentValue(std::string_view environment, std::string_view name);
 
 // Returns "slurm.<id>.<cluster>" from the Slurm cgroup or SLURM_JOB_ID, and SLURM_CLUSTER_NAME if that is
-// set; else FAIRFS_JOB, else "" for the user's job. `cgroups` has the format of /proc/PID/cgroup.
+// set; else "pbs.<id>" from the PBS cgroup or PBS_JOBID; else FAIRFS_JOB, else "" for the user's job.
+// `cgroups` has the format of /proc/PID/cgroup.
 std::string IdentifyJob(std::string_view cgroups, std::string_view environment);
 
 // Returns the environment of `process`. If that is in a Slurm cgroup but has cleared Slurm's variables,

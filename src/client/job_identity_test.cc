@@ -7,6 +7,13 @@ namespace {
 
 using namespace std::string_view_literals;
 
+TEST(JobIdentityTest, PbsJobComesFromItsCgroupOrItsVariable) {
+  constexpr std::string_view kEnvironment = "FAIRFS_JOB=ocean\0PBS_JOBID=12[3].head\0"sv;
+  EXPECT_EQ(IdentifyJob("0::/\n", kEnvironment), "pbs.12");
+  EXPECT_EQ(IdentifyJob("4:cpuset:/pbs_jobs.service/jobid/77.head\n", kEnvironment), "pbs.77");
+  EXPECT_EQ(IdentifyJob("", "PBS_JOBID=5\0SLURM_JOB_ID=5\0"sv), "slurm.5");
+}
+
 TEST(JobIdentityTest, CgroupOverridesEnvironment) {
   constexpr auto kEnvironment = "SLURM_JOB_ID=9\0FAIRFS_JOB=ocean\0"sv;
   EXPECT_EQ(IdentifyJob("0::/system.slice/slurmstepd.scope/job_41/step_0/user\n", kEnvironment), "slurm.41");

@@ -3,6 +3,7 @@
 #include <linux/fuse.h>
 #include <spdlog/spdlog.h>
 
+#include "common/batch_jobs.h"
 #include "fuse/kernel_request.h"
 
 namespace fairfs {
@@ -101,13 +102,13 @@ void OpenHandle(const KernelRequest& request, OpenRequest open, int flags, const
   open.buffers_by_default =
       MayBufferWrites(flags) && process_setting.value_or(request.mount().write_behind_bytes) != 0;
   open.obeys_write_behind_attribute = MayBufferWrites(flags) && !process_setting;
-  auto finish = [flags, process_setting, on_success, is_slurm_job = settings.job.starts_with("slurm.")](
+  auto finish = [flags, process_setting, on_success, is_batch_job = IsBatchJob(settings.job)](
                     const KernelRequest& self, std::shared_ptr<FileHandle> file) {
     const uint64_t write_behind_bytes = ChooseWriteBehindBytes(self.mount(), *file, flags, process_setting);
     file->SetWriteBehindBytes(write_behind_bytes);
     const std::shared_ptr<MountHandle> handle =
         BuildHandle(self, self.mount().read_cache.CloseWithLastOwner(std::move(file)), flags);
-    if (handle->is_writable && !is_slurm_job) handle->opener_program = IdentifyProgram(self.GetThreadId());
+    if (handle->is_writable && !is_batch_job) handle->opener_program = IdentifyProgram(self.GetThreadId());
     handle->has_write_behind = write_behind_bytes != 0;
     if (handle->has_write_behind)
       handle->inspected_writers.insert(IdentifyProgram(ReadProcessStatus(self.GetThreadId()).process_id));

@@ -104,6 +104,12 @@ Result<EmptyReply> Execute(Operation& operation, const SetDiskModeRequest& reque
   return EmptyReply();
 }
 
+Result<EmptyReply> Execute(Operation& operation, const SetMaintenanceRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation));
+  FAIRFS_RETURN_IF_ERROR(operation.cluster.SetMaintenance(request));
+  return EmptyReply();
+}
+
 Result<EmptyReply> Execute(Operation& operation, const SetPoolCodeRequest& request) {
   FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation));
   FAIRFS_RETURN_IF_ERROR(ValidateName("pool", request.pool));

@@ -91,6 +91,7 @@ void ClusterState::HandleHeartbeat(const HeartbeatRequest& heartbeat) {
 void ClusterState::RunController() {
   // Without a lease the shards are sent elsewhere, so their silence means nothing.
   if (!state_.IsConfirmed(0)) return;
+  SubmitChanges(PlanMaintenanceExpiry(map_, state_.executor().GetWallTime()));
   ClusterMapUpdate changes = controller_.PlanChanges(map_, state_.executor().GetTime());
   code_sets_.AddRegistrationChanges(changes);
   SubmitChanges(std::move(changes));
@@ -164,6 +165,13 @@ Result<void> ClusterState::SetDiskMode(DiskId id, DiskMode mode) {
   }
   disk.mode = mode;
   SubmitChanges({.disks = {disk}});
+  return {};
+}
+
+Result<void> ClusterState::SetMaintenance(const SetMaintenanceRequest& request) {
+  Result<ClusterMapUpdate> changes = PlanMaintenance(map_, request, state_.executor().GetWallTime());
+  if (!changes) return ForwardError(changes);
+  SubmitChanges(std::move(*changes));
   return {};
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "metadata/group_selector.h"
+#include "metadata/maintenance.h"
 #include "metadata/map_update_cache.h"
 #include "metadata/pool_placer.h"
 #include "metadata/transaction.h"
@@ -24,6 +25,7 @@ class ClusterState {
 
   void HandleHeartbeat(const HeartbeatRequest& heartbeat);
   Result<void> SetDiskMode(DiskId id, DiskMode mode);
+  Result<void> SetMaintenance(const SetMaintenanceRequest& request);
   Result<void> ChangeGroup(const ChangeGroupRequest& request);
   Result<void> AttachGroups(const AttachGroupsRequest& request);
   void AdoptDisk(uint64_t uuid) { controller_.AdoptDisk(uuid); }

@@ -256,7 +256,7 @@ Result<LeasedListReply> FileLeaseTable::Execute(Operation& operation, const Leas
   Result<ListReply> page = ListDirectory(
       operation,
       {.path = {request.directory}, .cookie = request.cookie, .max_entry_count = request.max_entry_count},
-      /*needs_read_permission=*/!operation.peer.is_server && !is_owner);
+      /*needs_read_permission=*/!operation.peer.IsTrusted() && !is_owner);
   if (!page) return ForwardError(page);
   LeasedListReply reply{std::move(*page)};
   LeaseHolder* holder = FindHolder(operation, request.epoch);

@@ -41,7 +41,7 @@ FileView BuildView(Operation& operation, const Inode& inode, const HandleRecord&
 // Whether a leader has issued `capability` to the caller for a handle of `file`, and it has not expired.
 bool IsHandleCapability(Operation& operation, FileId file, const Capability& capability) {
   if (capability.file != file || (!capability.is_readable && !capability.is_writable)) return false;
-  if (operation.peer.is_server) return true;  // It could sign its own.
+  if (operation.peer.IsTrusted()) return true;  // It could sign its own.
   Capability expected = capability;
   expected.signature = {};
   if (operation.sign_capability) operation.sign_capability(expected);
@@ -111,7 +111,7 @@ void RecordWriterUid(Operation& operation, Inode& inode, bool may_write_unprepar
       inode.writer_uid.value_or(credentials.uid) == credentials.uid ? credentials.uid : kAnyUid;
   // Only a holder of the cluster key is trusted to send a RecordAccessRequest before it writes, and only for
   // the bits that the file had at its first open.
-  if ((!operation.peer.is_server || may_write_unprepared) &&
+  if ((!operation.peer.IsTrusted() || may_write_unprepared) &&
       (credentials.uid != inode.attributes.uid || !MaySetGroupId(credentials, inode.attributes.gid)))
     ClearSetIdBits(credentials, inode);
 }
@@ -235,7 +235,7 @@ Result<Inode> OpenExistingFile(Operation& operation, Inode inode, const OpenRequ
   }
   FAIRFS_RETURN_IF_ERROR(CheckRegular(inode, request.path.path));
   // Only a trusted mount keeps the user from reading the bytes of a file that the user may just execute.
-  const uint32_t execute_mask = operation.peer.is_server ? X_OK : X_OK | R_OK;
+  const uint32_t execute_mask = operation.peer.IsTrusted() ? X_OK : X_OK | R_OK;
   const uint32_t read_mask = request.is_for_execution ? execute_mask : R_OK;
   const uint32_t mask = (request.is_readable || !request.is_writable ? read_mask : 0) |
                         (request.is_writable || request.truncate ? W_OK : 0);
@@ -268,7 +268,7 @@ void StoreHandle(Operation& operation, const OpenRequest& request, Inode& inode,
   StoreInode(transaction, inode);
   const RequestId& id = operation.context.id;
   handle.clock_offset = operation.clock_offset;
-  handle.is_indexed = !operation.peer.is_server && id.sequence > kMaxUnindexedHandle;
+  handle.is_indexed = !operation.peer.IsTrusted() && id.sequence > kMaxUnindexedHandle;
   if (handle.is_indexed)
     transaction.Put(MakeKey(Table::kFileHandle, id.client, handle.file, id.sequence), id.sequence);
   transaction.Put(MakeKey(Table::kHandle, id.client, id.sequence), handle);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "common/batch_jobs.h"
+
 namespace fairfs {
 namespace {
 
@@ -11,8 +13,6 @@ constexpr int64_t kMaxJobTableEntryCount = 20'000;
 constexpr size_t kMaxRecentJobCount = 20'000;
 constexpr Duration kRecentJobTimeout = 10min;
 constexpr Duration kActiveTimeResolution = 1h;
-
-constexpr std::string_view kSlurmPrefix = "slurm.";
 
 bool IsSystemJob(std::string_view name) { return name.starts_with("system."); }
 bool IsReservedName(std::string_view name) { return IsSystemJob(name) || name.starts_with("user."); }
@@ -91,7 +91,7 @@ Result<void> JobRegistry::ResolveJob(std::string& name, uint32_t uid, bool is_ad
   if (!name.empty()) FAIRFS_RETURN_IF_ERROR(ValidateName("job", name));
   const auto job = jobs_.find(name);
   if (job != jobs_.end() && (is_administrator || MayCharge(job->second, uid))) return {};
-  if (name.starts_with(kSlurmPrefix)) {
+  if (name.starts_with(kSlurmJobPrefix)) {
     if (const std::string* registered_name = FindSlurmJob(name, uid)) {
       name = *registered_name;
       return {};
@@ -99,8 +99,8 @@ Result<void> JobRegistry::ResolveJob(std::string& name, uint32_t uid, bool is_ad
   }
   if (is_administrator && !name.empty()) return {};
   std::string user_job = fmt::format("user.{}", uid);
-  // The user has not chosen the name of a Slurm job, so that is never a reason for a refusal.
-  if (name != user_job && !name.starts_with(kSlurmPrefix) && (job != jobs_.end() || IsReservedName(name))) {
+  // The user has not chosen the name of a batch job, so that is never a reason for a refusal.
+  if (name != user_job && !IsBatchJob(name) && (job != jobs_.end() || IsReservedName(name))) {
     return MakeError(
         ErrorCode::kNotPermitted,
         "job '{}' does not belong to uid {}; an administrator can assign it with `fairfs job set --owner`",
@@ -111,7 +111,7 @@ Result<void> JobRegistry::ResolveJob(std::string& name, uint32_t uid, bool is_ad
 }
 
 const std::string* JobRegistry::FindSlurmJob(const std::string& name, uint32_t uid) const {
-  const std::string short_name = name.substr(0, name.find('.', kSlurmPrefix.size()));
+  const std::string short_name = name.substr(0, name.find('.', kSlurmJobPrefix.size()));
   if (short_name != name) {
     const auto job = jobs_.find(short_name);
     return job != jobs_.end() && MayCharge(job->second, uid) ? &job->first : nullptr;
@@ -163,14 +163,14 @@ void JobRegistry::ExpireIdleJobs() {
   std::erase_if(request_times_, [&](const auto& entry) {
     return !jobs_.contains(entry.first) && now - entry.second > kRecentJobTimeout;
   });
-  // A failed epilog leaves a Slurm job behind. Other settings give way only to keep the table from filling.
+  // A failed epilog leaves a batch job behind. Other settings give way only to keep the table from filling.
   const bool is_over_half_full = std::ssize(jobs_) + std::ssize(accounts_) > kMaxJobTableEntryCount / 2;
   Transaction transaction(state_);
   for (const auto& [name, committed_job] : jobs_) {
     if (transaction.time() - committed_job.active_time < kActiveTimeResolution || IsSystemJob(name)) continue;
     const auto request = request_times_.find(name);
     const bool is_active = request != request_times_.end() && now - request->second < kActiveTimeResolution;
-    if (!is_active && !is_over_half_full && !name.starts_with(kSlurmPrefix)) continue;
+    if (!is_active && !is_over_half_full && !IsBatchJob(name)) continue;
     std::string key = MakeKey(Table::kJob, name);
     std::optional<JobRecord> job = transaction.Get<JobRecord>(key);
     if (!job) continue;

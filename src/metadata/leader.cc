@@ -29,7 +29,7 @@ Result<void> RestrictCredentials(const Peer& peer, const GroupVerifier& verifier
     return MakeError(ErrorCode::kLimitExceeded, "group count {} exceeds {}", credentials.groups.size(),
                      kMaxSupplementaryGroupCount);
   }
-  if (peer.is_server) return {};
+  if (peer.IsTrusted()) return {};
   const auto is_foreign = [&](uint32_t gid) {
     return gid != peer.gid && !std::ranges::binary_search(peer.groups, gid);
   };

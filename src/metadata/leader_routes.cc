@@ -41,21 +41,22 @@ absl::flat_hash_map<MessageType, Leader::Route> Leader::BuildRoutes() {
 
 const Leader::Route* Leader::FindRoute(MessageType type) {
   static const auto routes = BuildRoutes<
-      SetTrashPolicyRequest, GetTrashPolicyRequest, ListTrashRequest, FindTrashDirectoriesRequest,
-      RestoreTrashRequest, DiscardTrashRequest, ClaimSegmentRequest, RenewClaimRequest, BeginAttemptRequest,
-      CommitAttemptRequest, ReleaseClaimRequest, ListMigratableSegmentsRequest, AcquireLeaseRequest,
-      AcquireAccessRequest, DrainWritesRequest, SetBufferingRequest, LookUpRequest, LeasedListRequest,
-      StatRequest, MakeNodeRequest, RemoveRequest, RenameRequest, LinkRequest, ReadLinkRequest,
-      SetAttributesRequest, ListRequest, GetExtendedAttributeRequest, SetExtendedAttributeRequest,
-      ListExtendedAttributesRequest, GetLayoutPolicyRequest, SetLayoutPolicyRequest, OpenRequest,
-      CloseRequest, TruncateRequest, GetSegmentsRequest, GetLastSegmentsRequest, MoveSegmentRequest,
-      SetLockRequest, ReserveAppendRequest, SettleAppendsRequest, TestLockRequest, CheckExecutionRequest,
-      KeepAliveRequest, CloseSessionRequest, SetJobRequest, RemoveJobRequest, SetAccountRequest,
-      ListJobsRequest, GetUsageRequest, GetClusterStatusRequest, SetDiskModeRequest, ChangeGroupRequest,
-      AttachGroupsRequest, AdoptDiskRequest, SetQuotaRequest, ListQuotasRequest, RemoveQuotaRequest,
-      GetPathUsageRequest, RecordAccessRequest, FindDataRangesRequest, PreviewScanRequest, ApplyScanRequest,
-      JobActivityRequest, ListLocksRequest, SetPoolCodeRequest, AcceptChunkLossRequest, GetPoolPolicyRequest,
-      ListClientsRequest, EvictClientRequest, InspectFileRequest>();
+      SetMaintenanceRequest, SetTrashPolicyRequest, GetTrashPolicyRequest, ListTrashRequest,
+      FindTrashDirectoriesRequest, RestoreTrashRequest, DiscardTrashRequest, ClaimSegmentRequest,
+      RenewClaimRequest, BeginAttemptRequest, CommitAttemptRequest, ReleaseClaimRequest,
+      ListMigratableSegmentsRequest, AcquireLeaseRequest, AcquireAccessRequest, DrainWritesRequest,
+      SetBufferingRequest, LookUpRequest, LeasedListRequest, StatRequest, MakeNodeRequest, RemoveRequest,
+      RenameRequest, LinkRequest, ReadLinkRequest, SetAttributesRequest, ListRequest,
+      GetExtendedAttributeRequest, SetExtendedAttributeRequest, ListExtendedAttributesRequest,
+      GetLayoutPolicyRequest, SetLayoutPolicyRequest, OpenRequest, CloseRequest, TruncateRequest,
+      GetSegmentsRequest, GetLastSegmentsRequest, MoveSegmentRequest, SetLockRequest, ReserveAppendRequest,
+      SettleAppendsRequest, TestLockRequest, CheckExecutionRequest, KeepAliveRequest, CloseSessionRequest,
+      SetJobRequest, RemoveJobRequest, SetAccountRequest, ListJobsRequest, GetUsageRequest,
+      GetClusterStatusRequest, SetDiskModeRequest, ChangeGroupRequest, AttachGroupsRequest, AdoptDiskRequest,
+      SetQuotaRequest, ListQuotasRequest, RemoveQuotaRequest, GetPathUsageRequest, RecordAccessRequest,
+      FindDataRangesRequest, PreviewScanRequest, ApplyScanRequest, JobActivityRequest, ListLocksRequest,
+      SetPoolCodeRequest, AcceptChunkLossRequest, GetPoolPolicyRequest, ListClientsRequest,
+      EvictClientRequest, InspectFileRequest>();
   const auto route = routes.find(type);
   return route == routes.end() ? nullptr : &route->second;
 }

@@ -14,7 +14,7 @@ constexpr Duration kMaxUnpenalizedDelay = 250ms;
 constexpr int kPenaltyFactor = 20;
 
 bool MayActFor(const Peer& peer, const LeaseHolder& holder) {
-  return peer.is_server || peer.uid == holder.record.peer_uid;
+  return peer.IsTrusted() || peer.uid == holder.record.peer_uid;
 }
 
 // Returns the oldest unacknowledged notice that affects a lease, or null.
@@ -176,7 +176,7 @@ void LeaseHolders::Register(const Peer& peer, const PollLeasesRequest& request, 
             .record = {.peer_uid = peer.uid, .incarnation = request.incarnation},
             .epoch = executor_.GenerateRandom() | 1,
             .is_caching = request.is_caching,
-            .has_cluster_key = peer.is_server};
+            .has_cluster_key = peer.IsTrusted()};
   RecordPoll(holder, executor_.GetTime(), /*wait_time=*/0s, next_wait_time);
   suspended_writers_.Resume(client);
   ScheduleTimer(holder);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "metadata/operation.h"
+#include "protocol/maintenance_messages.h"
 
 namespace fairfs {
 
@@ -78,6 +79,7 @@ Result<EmptyReply> Execute(Operation& operation, const RemoveJobRequest& request
 Result<EmptyReply> Execute(Operation& operation, const SetAccountRequest& request);
 Result<FileSystemUsage> Execute(Operation& operation, const GetUsageRequest& request);
 Result<EmptyReply> Execute(Operation& operation, const SetDiskModeRequest& request);
+Result<EmptyReply> Execute(Operation& operation, const SetMaintenanceRequest& request);
 Result<EmptyReply> Execute(Operation& operation, const SetPoolCodeRequest& request);
 Result<EmptyReply> Execute(Operation& operation, const AcceptChunkLossRequest& request);
 Result<EmptyReply> Execute(Operation& operation, const ChangeGroupRequest& request);

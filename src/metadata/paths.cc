@@ -151,7 +151,7 @@ Result<bool> AreAncestorsSearchable(Operation& operation, FileId ancestor) {
 
 Result<Inode> LoadReachableInode(Operation& operation, FileId id) {
   Result<Inode> inode = LoadVisibleInode(operation.transaction, id);
-  if (!inode || operation.peer.is_server || id == kRootDirectory ||
+  if (!inode || operation.peer.IsTrusted() || id == kRootDirectory ||
       CheckOwner(operation.credentials(), *inode)) {
     return inode;
   }
@@ -193,7 +193,7 @@ Result<ResolvedPath> ResolvePath(Operation& operation, const PathReference& refe
   FileId base = reference.base;
   int component_count = 0;
   // The caller may own `base`, or have it open, inside a private tree.
-  bool may_ascend = operation.peer.is_server || base == kRootDirectory;
+  bool may_ascend = operation.peer.IsTrusted() || base == kRootDirectory;
   for (int symlink_count = 0; symlink_count <= kMaxSymlinkCount; ++symlink_count) {
     if (path.starts_with('/')) base = kRootDirectory;
     Result<Inode> start =

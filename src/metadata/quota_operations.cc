@@ -40,7 +40,7 @@ Result<void> SetProjectTop(Transaction& transaction, FileId directory, bool is_t
 }
 
 bool IsVisible(Operation& operation, QuotaId id) {
-  if (operation.peer.is_server) return true;
+  if (operation.peer.IsTrusted()) return true;
   if (id.kind == QuotaKind::kGroup) return IsGroupMember(operation.credentials(), id.value);
   return LoadReachableInode(operation, FileId{id.value}).has_value();
 }
@@ -94,7 +94,7 @@ Result<ListQuotasReply> Execute(Operation& operation, const ListQuotasRequest& /
   const Counters counters = LoadCounters(transaction);
   ListQuotasReply reply{.is_recounting = counters.recount_begin < counters.recount_end};
   for (const QuotaKind kind : {QuotaKind::kUser, QuotaKind::kGroup, QuotaKind::kProject}) {
-    if (kind == QuotaKind::kUser && !operation.peer.is_server) {
+    if (kind == QuotaKind::kUser && !operation.peer.IsTrusted()) {
       const QuotaId id{kind, operation.peer.uid};
       reply.quotas.push_back(BuildStatus(id, LoadQuota(transaction, id)));
       continue;

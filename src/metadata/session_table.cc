@@ -74,7 +74,7 @@ Result<void> SessionTable::Renew(const RequestContext& context, const Peer& peer
   const auto session = sessions_.find(client);
   if (session == sessions_.end()) return {};
   SessionRecord& record = session->second.record;
-  if (!peer.is_server && peer.uid != record.peer_uid) {
+  if (!peer.IsTrusted() && peer.uid != record.peer_uid) {
     return MakeError(ErrorCode::kNotPermitted, "client id {} does not belong to uid {}", client, peer.uid);
   }
   // An answer would make the client rely on handles and locks that are about to be released.

@@ -42,6 +42,8 @@ struct DiskInfo {
   bool has_lost_records = false;
   PoolId pool;
   bool is_flash = false;
+  // While this is set, the disk's old data is not copied elsewhere if it is down. The leader clears it.
+  std::optional<WallTime> maintenance_end_time;
 
   bool IsPlaceable() const { return is_up && mode == DiskMode::kActive; }
 };

@@ -12,6 +12,7 @@ namespace {
 
 // Instead of kMemberReplacementDelay, for a set that cannot lose another member.
 constexpr Duration kCriticalReplacementDelay = 15s;
+constexpr Duration kUnlimitedDelay = Duration::max() / 2;
 
 void VisitUsedMembers(const ClusterMap& map, absl::FunctionRef<void(MemberId, const CodeSetMember&)> visit) {
   for (const CodeSetTable& table : map.code_tables) {
@@ -77,11 +78,11 @@ class MemberReplacer {
     VisitUsedMembers(map_, [&](MemberId id, const CodeSetMember& old_member) {
       const DiskInfo& disk = map_.disks[old_member.disk.value];
       if (disk.IsPlaceable() || editor_.FindMember(id)->disk != disk.id) return;
-      const bool is_critical =
-          CountUnavailableMembers(map_, editor_.GetSet(id.set)) >= GetTable(id).code.parity_count;
-      if (disk.mode == DiskMode::kActive &&
-          !disks_.IsLost(disk, is_critical ? kCriticalReplacementDelay : kMemberReplacementDelay))
-        return;
+      const auto unavailable_count = CountUnavailableMembers(map_, editor_.GetSet(id.set));
+      Duration delay = unavailable_count >= GetTable(id).code.parity_count ? kCriticalReplacementDelay
+                                                                           : kMemberReplacementDelay;
+      if (disk.maintenance_end_time && unavailable_count == 1) delay = kUnlimitedDelay;
+      if (disk.mode == DiskMode::kActive && !disks_.IsLost(disk, delay)) return;
       std::optional<DiskId> target = ChooseTarget(id, /*needs_space=*/true);
       // A partial repair is better than none, but a drain can wait.
       if (!target && !disk.is_up) target = ChooseTarget(id, /*needs_space=*/false);

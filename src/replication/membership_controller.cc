@@ -655,8 +655,16 @@ class MapPlanner {
   }
 
   bool ShouldDeferBackfill(const GroupInfo& group) {
-    return monitor_.GetClock() < repair_times_.at(group.id).start_time + kBackfillDeferralTime &&
+    return (monitor_.GetClock() < repair_times_.at(group.id).start_time + kBackfillDeferralTime ||
+            WaitsOnlyForMaintenance(group)) &&
            GetPlacement().MayMemberReturn(group);
+  }
+
+  // A flash group is copied regardless, because it cannot evict migrated data until it has two full copies.
+  bool WaitsOnlyForMaintenance(const GroupInfo& group) const {
+    return !IsFlashPool(map_, group.pool) && group.incomplete_disks.empty() &&
+           std::ranges::all_of(ListOfflineHolders(disks_, group),
+                               [&](DiskId id) { return disks_[id.value].maintenance_end_time.has_value(); });
   }
 
   const ClusterMap& map_;

@@ -65,7 +65,7 @@ void IncomingPeer::Start(FileDescriptor socket) {
 Result<void> IncomingPeer::AdmitPeer(Peer peer) {
   peer_ = std::move(peer);
   const std::shared_ptr<const Authenticator>& authenticator = context_.options.authenticator;
-  if (!peer_.is_server && authenticator && authenticator->HasGroupLookup()) {
+  if (!peer_.IsTrusted() && authenticator && authenticator->HasGroupLookup()) {
     group_lookup_time_ = context_.reactor.GetTime();
     group_lookup_interval_ = kMinGroupLookupInterval;
   }

@@ -155,7 +155,7 @@ class TcpTransport final : public Transport, private PeerOwner {
 
   Result<void> AdmitPeer(const IncomingPeer& incoming) override {
     const Peer& peer = incoming.peer();
-    if (peer.is_server) return {};
+    if (peer.IsTrusted()) return {};
     IncomingEntry& entry = incoming_.at(&incoming);
     uint64_t available_count = options_.max_connection_count - incoming_.size();
     // A new descriptor has the lowest free number, which accounts for the other transports of this process.

@@ -18,7 +18,7 @@ void CapabilityKey::Sign(Capability& capability) const {
 
 Result<void> CapabilityKey::CheckAccess(const Peer& peer, const Capability& capability,
                                         const AccessRequest& request, WallTime now) const {
-  if (peer.is_server) return {};
+  if (peer.IsTrusted()) return {};
   const auto deny = [&](std::string_view reason) {
     return MakeError(ErrorCode::kPermissionDenied, "the capability that uid {} sent for file {} {}", peer.uid,
                      request.file, reason);

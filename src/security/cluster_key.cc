@@ -12,6 +12,8 @@ namespace {
 
 using KeyBytes = std::array<uint8_t, 32>;
 
+constexpr mode_t kForbiddenSecretMode = S_IRWXO | S_IWGRP;
+
 void InitializeSodium() {
   static const int kResult = sodium_init();
   FAIRFS_CHECK(kResult >= 0);
@@ -54,7 +56,7 @@ ClusterKey::ClusterKey(const SecretKey& secret) : secret_(secret) {
 ClusterKey ClusterKey::Generate() { return ClusterKey(GenerateRandomBytes()); }
 
 Result<ClusterKey> ClusterKey::Load(const std::string& path) {
-  const Result<KeyBytes> secret = ReadKeyFile(path, S_IRWXO | S_IWGRP);
+  const Result<KeyBytes> secret = ReadKeyFile(path, kForbiddenSecretMode);
   if (!secret) return ForwardError(secret);
   return ClusterKey(*secret);
 }
@@ -64,6 +66,12 @@ Result<void> ClusterKey::Save(const std::string& path) const {
   const std::string public_path = path + std::string(kPublicKeySuffix);
   unlink(public_path.c_str());
   return CreateFileWithMode(public_path, FormatKeyFile(public_key_), 0644);
+}
+
+Result<void> ClusterKey::SaveNodeKey(const std::string& path) const {
+  const std::string node_path = path + std::string(kNodeKeySuffix);
+  unlink(node_path.c_str());
+  return CreateFileWithMode(node_path, FormatKeyFile(DeriveKey(KeyPurpose::kNode)), 0600);
 }
 
 SecretKey ClusterKey::DeriveKey(KeyPurpose purpose) const {
@@ -81,6 +89,10 @@ Signature ClusterKey::SignAsServer(std::string_view message) const {
 
 Result<PublicKey> LoadPublicKey(const std::string& key_path) {
   return ReadKeyFile(key_path + std::string(kPublicKeySuffix), /*forbidden_mode=*/0);
+}
+
+Result<SecretKey> LoadNodeKey(const std::string& key_path) {
+  return ReadKeyFile(key_path + std::string(kNodeKeySuffix), kForbiddenSecretMode);
 }
 
 bool VerifyServerSignature(const PublicKey& key, std::string_view message, const Signature& signature) {

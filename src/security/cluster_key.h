@@ -15,9 +15,17 @@ using MessageAuthenticationCode = std::array<uint8_t, 16>;
 
 // The public key lies beside the key file. Every user may read it.
 inline constexpr std::string_view kPublicKeySuffix = ".pub";
+// The node key lies there too. It is derived from the cluster key, and lets root mount.
+inline constexpr std::string_view kNodeKeySuffix = ".node";
 
 // The values select the derived keys, so they must not change.
-enum class KeyPurpose : uint8_t { kHandshake = 1, kServerIdentity = 2, kCapability = 3, kEtcdAuthority = 4 };
+enum class KeyPurpose : uint8_t {
+  kHandshake = 1,
+  kServerIdentity = 2,
+  kCapability = 3,
+  kEtcdAuthority = 4,
+  kNode = 5
+};
 
 class ClusterKey {
  public:
@@ -28,6 +36,8 @@ class ClusterKey {
 
   // Durably creates the key file with mode 0600, and the public key file. Never replaces a key file.
   Result<void> Save(const std::string& path) const;
+  // Creates or replaces the node key file beside the key file `path`.
+  Result<void> SaveNodeKey(const std::string& path) const;
 
   SecretKey DeriveKey(KeyPurpose purpose) const;
   const PublicKey& public_key() const { return public_key_; }
@@ -43,6 +53,8 @@ class ClusterKey {
 };
 
 Result<PublicKey> LoadPublicKey(const std::string& key_path);
+// Fails as ClusterKey::Load does.
+Result<SecretKey> LoadNodeKey(const std::string& key_path);
 bool VerifyServerSignature(const PublicKey& key, std::string_view message, const Signature& signature);
 
 // Keyed BLAKE2b. Verification takes constant time.

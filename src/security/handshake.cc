@@ -15,6 +15,7 @@ struct Identity {
   std::optional<ClusterKey> key;
   PublicKey server_key{};
   AuthenticationOptions options;
+  std::optional<SecretKey> node_key;  // Only without `key`.
 };
 
 // MUNGE and the user database belong to the host, so all transports of a process share this.
@@ -39,11 +40,12 @@ class ClientHandshake final : public Handshake {
  public:
   ClientHandshake(std::shared_ptr<const Identity> identity, const Address& server_address)
       : identity_(std::move(identity)),
-        transcript_{identity_->server_key, server_address,
-                    Encode(ClientHello{identity_->key.has_value(), geteuid(), getegid(),
-                                       GenerateRandomBytes(), identity_->options.cluster_name})} {}
+        transcript_{
+            identity_->server_key, server_address,
+            Encode(ClientHello{identity_->key.has_value(), geteuid(), getegid(), GenerateRandomBytes(),
+                               identity_->options.cluster_name, identity_->node_key.has_value()})} {}
 
-  bool MayBlock() const override { return step_count_ == 1 && !identity_->key; }
+  bool MayBlock() const override { return step_count_ == 1 && !identity_->key && !identity_->node_key; }
   bool IsComplete() const override { return step_count_ == 3; }
 
   Result<std::string> Advance(std::string_view input) override {
@@ -67,6 +69,8 @@ class ClientHandshake final : public Handshake {
     } else if (const auto* signature = std::get_if<Signature>(&challenge->proof);
                signature != nullptr &&
                VerifyServerSignature(identity_->server_key, server_text, *signature)) {
+      if (const std::optional<SecretKey>& key = identity_->node_key)
+        return Encode(ComputeMac(*key, client_text));
       return EncodeMungeCredential(identity_->options.munge_socket, client_text);
     }
     // Retryable: another program may have the port while the real server is down.
@@ -86,7 +90,7 @@ class ServerHandshake final : public Handshake {
       : identity_(std::move(identity)),
         transcript_{identity_->server_key, server_address, {}, GenerateRandomBytes()} {}
 
-  bool MayBlock() const override { return has_hello_ && !hello_.has_cluster_key; }
+  bool MayBlock() const override { return has_hello_ && !HasKey(); }
   bool IsComplete() const override { return peer_.has_value(); }
   Peer GetPeer() const override { return peer_.value_or(Peer{.uid = UINT32_MAX, .gid = UINT32_MAX}); }
 
@@ -94,14 +98,16 @@ class ServerHandshake final : public Handshake {
     const std::optional<ClusterKey>& key = identity_->key;
     if (!key) return MakeError(ErrorCode::kUnavailable, "the server has no cluster key");
     if (!std::exchange(has_hello_, true)) return AnswerHello(*key, input);
-    Result<Peer> peer = hello_.has_cluster_key ? VerifyKeyHolder(*key, input) : VerifyUser(input);
-    if (!hello_.has_cluster_key) RecordUserVerification(peer);
+    Result<Peer> peer = HasKey() ? VerifyKeyHolder(*key, input) : VerifyUser(input);
+    if (!HasKey()) RecordUserVerification(peer);
     if (!peer) return ForwardError(peer);
     peer_ = std::move(*peer);
     return std::string();
   }
 
  private:
+  bool HasKey() const { return hello_.has_cluster_key || hello_.has_node_key; }
+
   Result<std::string> AnswerHello(const ClusterKey& key, std::string_view input) {
     const Result<ClientHello> hello = DecodeMessage<ClientHello>(input);
     if (!hello) return ForwardError(hello);
@@ -123,11 +129,13 @@ class ServerHandshake final : public Handshake {
 
   Result<Peer> VerifyKeyHolder(const ClusterKey& key, std::string_view input) const {
     const auto mac = Decode<MessageAuthenticationCode>(input);
-    if (!mac || !VerifyMac(key.DeriveKey(KeyPurpose::kHandshake),
+    const bool is_node = !hello_.has_cluster_key;
+    if (!mac || !VerifyMac(key.DeriveKey(is_node ? KeyPurpose::kNode : KeyPurpose::kHandshake),
                            transcript_.EncodeFor(HandshakeRole::kClient), *mac)) {
-      return MakeError(ErrorCode::kPermissionDenied, "the client's proof of the cluster key is wrong");
+      return MakeError(ErrorCode::kPermissionDenied, "the client's proof of the {} key is wrong",
+                       is_node ? "node" : "cluster");
     }
-    return Peer{.is_server = true, .uid = hello_.uid, .gid = hello_.gid};
+    return Peer{.is_server = !is_node, .uid = hello_.uid, .gid = hello_.gid, .is_node = is_node};
   }
 
   Result<Peer> VerifyUser(std::string_view input) const {
@@ -177,6 +185,12 @@ class ClusterAuthenticator final : public Authenticator {
 std::shared_ptr<const Authenticator> CreateKeyAuthenticator(const ClusterKey& key,
                                                             const AuthenticationOptions& options) {
   return std::make_shared<ClusterAuthenticator>(Identity{key, key.public_key(), options});
+}
+
+std::shared_ptr<const Authenticator> CreateNodeAuthenticator(const SecretKey& node_key,
+                                                             const PublicKey& server_key,
+                                                             const AuthenticationOptions& options) {
+  return std::make_shared<ClusterAuthenticator>(Identity{std::nullopt, server_key, options, node_key});
 }
 
 std::shared_ptr<const Authenticator> CreateUserAuthenticator(const PublicKey& server_key,

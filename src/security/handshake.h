@@ -13,9 +13,15 @@ struct AuthenticationOptions {
   std::string cluster_name;  // A server refuses a client that has another.
 };
 
-// For daemons, administrators and root's mounts. As a server, it also admits MUNGE clients.
+// For daemons and administrators. As a server, it also admits MUNGE clients.
 std::shared_ptr<const Authenticator> CreateKeyAuthenticator(const ClusterKey& key,
                                                             const AuthenticationOptions& options = {});
+
+// For root on compute nodes. It accepts only a server's signature, so one node cannot pose as a server to
+// another.
+std::shared_ptr<const Authenticator> CreateNodeAuthenticator(const SecretKey& node_key,
+                                                             const PublicKey& server_key,
+                                                             const AuthenticationOptions& options = {});
 
 // For ordinary users. Cannot serve.
 std::shared_ptr<const Authenticator> CreateUserAuthenticator(const PublicKey& server_key,

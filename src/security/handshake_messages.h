@@ -15,16 +15,18 @@ struct ClientHello {
   static constexpr size_t kRequiredFieldCount = 4;
 
   bool has_cluster_key = false;
-  // Believed only with the cluster key. Otherwise the MUNGE credential gives them.
+  // Believed only with a key. Otherwise the MUNGE credential gives them.
   uint32_t uid = 0;
   uint32_t gid = 0;
   HandshakeNonce nonce{};
   std::string cluster_name;
+  bool has_node_key = false;  // Ignored with the cluster key.
 };
 
 struct ServerChallenge {
   HandshakeNonce nonce{};
-  std::variant<MessageAuthenticationCode, Signature> proof;  // A signature for a client without the key.
+  std::variant<MessageAuthenticationCode, Signature>
+      proof;  // A signature for a client without the cluster key.
 };
 
 enum class HandshakeRole : uint8_t { kClient, kServer };

@@ -4,6 +4,13 @@
 #include "security/munge.h"
 
 namespace fairfs {
+namespace {
+
+bool IsKeyUnavailable(const Error& error) {
+  return error.code == ErrorCode::kNotFound || error.code == ErrorCode::kPermissionDenied;
+}
+
+}  // namespace
 
 Result<ServerIdentity> LoadServerIdentity(const SecurityConfig& config, ServerKind kind) {
   if (!config.is_enabled()) return ServerIdentity{};
@@ -24,9 +31,7 @@ Result<ServerIdentity> LoadServerIdentity(const SecurityConfig& config, ServerKi
 Result<TransportOptions> LoadClientTransportOptions(const SecurityConfig& config) {
   if (!config.is_enabled()) return TransportOptions{};
   const Result<ClusterKey> key = ClusterKey::Load(config.key_file);
-  if (!key && key.error().code != ErrorCode::kNotFound && key.error().code != ErrorCode::kPermissionDenied) {
-    return ForwardError(key);
-  }
+  if (!key && !IsKeyUnavailable(key.error())) return ForwardError(key);
   const Result<PublicKey> server_key = LoadPublicKey(config.key_file);
   const AuthenticationOptions options{.munge_socket = config.munge_socket,
                                       .cluster_name = config.cluster_name};
@@ -37,6 +42,9 @@ Result<TransportOptions> LoadClientTransportOptions(const SecurityConfig& config
                      kPublicKeySuffix);
   }
   if (!server_key) return ForwardError(server_key);
+  const Result<SecretKey> node_key = LoadNodeKey(config.key_file);
+  if (node_key) return TransportOptions{CreateNodeAuthenticator(*node_key, *server_key, options)};
+  if (!IsKeyUnavailable(node_key.error())) return ForwardError(node_key);
   // Later failures of munged are retried, so a host without one must be told now.
   if (const auto credential = EncodeMungeCredential(config.munge_socket, ""); !credential) {
     return MakeError(ErrorCode::kPermissionDenied, "cannot authenticate: {}; {}", key.error().message,

@@ -20,7 +20,8 @@ struct ServerIdentity {
 
 Result<ServerIdentity> LoadServerIdentity(const SecurityConfig& config, ServerKind kind);
 
-// The client authenticates with the cluster key if it can read the key file, and otherwise with MUNGE.
+// The client authenticates with the cluster key or else the node key if it can read one, and otherwise with
+// MUNGE.
 Result<TransportOptions> LoadClientTransportOptions(const SecurityConfig& config);
 
 }  // namespace fairfs

@@ -347,3 +347,16 @@ def test_quotas_give_edquot_through_the_mount(start_cluster, tmp_path):
         assert file_error.value.errno == errno.EDQUOT
         cluster.run("quota", "set", os.getuid(), "--files", 0)
         (root / "another").write_bytes(bytes(MIB))
+
+
+def test_maintenance_shows_in_the_status_and_takes_one_failure_domain(cluster):
+    def is_listed():
+        return any("server 1 is in maintenance" in warning for warning in cluster.get_status()["warnings"])
+
+    for arguments in ([], ["--server", 99], ["--rack", "none"], ["--server", 1, "--for", "8d"]):
+        assert cluster.try_run("maintenance", "start", *arguments)[0] == 1
+    cluster.run("maintenance", "start", "--server", 1, "--for", "1h")
+    assert is_listed()
+    assert "end one maintenance first" in cluster.try_run("maintenance", "start", "--server", 2)[1]
+    cluster.run("maintenance", "end")
+    assert not is_listed()

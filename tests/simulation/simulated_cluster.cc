@@ -8,6 +8,7 @@
 #include "metadata/peer_messages.h"
 #include "migration/file_migrator.h"
 #include "protocol/chunk_messages.h"
+#include "protocol/maintenance_messages.h"
 #include "protocol/pools.h"
 #include "protocol/storage_messages.h"
 #include "replication/group_recovery.h"
@@ -124,6 +125,11 @@ RequestContext SimulatedCluster::MakeMutationContext() {
 
 Result<void> SimulatedCluster::SetDiskMode(DiskId disk, DiskMode mode) {
   FAIRFS_RETURN_IF_ERROR(CallLeader(SetDiskModeRequest{MakeMutationContext(), disk, mode}));
+  return {};
+}
+
+Result<void> SimulatedCluster::SetMaintenance(DiskId disk, Duration duration) {
+  FAIRFS_RETURN_IF_ERROR(CallLeader(SetMaintenanceRequest{MakeMutationContext(), {disk}, duration}));
   return {};
 }
 

@@ -68,6 +68,7 @@ class SimulatedCluster {
 
   Result<ClusterStatus> GetStatus();
   Result<void> SetDiskMode(DiskId disk, DiskMode mode);
+  Result<void> SetMaintenance(DiskId disk, Duration duration);
   Result<void> SetPoolCode(const std::string& pool, ErasureCode code);
   Result<void> AcceptChunkLoss(std::vector<DiskId> lost_disks);
   Result<void> MoveMember(const GroupInfo& group, DiskId member, DiskId replacement);
