@@ -55,6 +55,21 @@ ResourceUsage SampleTotals(const ModelCluster& cluster, uint32_t disks_per_serve
   return totals;
 }
 
+// Prints the bytes that the flash drives have written for each byte of their jobs.
+void PrintFlashWriteAmplification(const ModelCluster& cluster, uint32_t disks_per_server) {
+  double device_bytes = 0;
+  double job_bytes = 0;
+  for (const StorageShard& shard : cluster.shards()) {
+    for (const auto& disk : shard.disks()) {
+      if (disk->slot() < disks_per_server) continue;
+      device_bytes += static_cast<double>(disk->engine()->GetDiskCounters().device_write_bytes);
+      for (const auto& [job, counters] : disk->engine()->GetJobCounters())
+        job_bytes += static_cast<double>(counters.write_bytes + counters.replica_write_bytes);
+    }
+  }
+  if (job_bytes != 0) fmt::print("Write amplification of flash: {:.3f}\n", device_bytes / job_bytes);
+}
+
 class ModelJob {
  public:
   ModelJob(Executor& executor, ModelCluster& cluster, JobSpec spec, uint16_t index, uint64_t seed)
@@ -310,6 +325,7 @@ Result<void> RunModel(const std::string& path, const std::string& directory,
   results.segment_move_count = status.value().value().segment_move_count;
   for (const ModelJob& job : jobs) results.totals.push_back(job.totals());
   results.limits = ComputePhysicalLimits(*workload, config);
+  PrintFlashWriteAmplification(cluster, workload->disks_per_server);
   std::filesystem::create_directories(directory);
   return PublishResults(*workload, results, directory);
 }

@@ -8,6 +8,8 @@ namespace {
 
 // Writers share the log, but a reader's turn costs a seek out and a seek back.
 constexpr double kMinReadQuantumSeekCount = 4;
+// The cleaner writes a run of about 4 MiB in one turn. See journal/lifetimes.md.
+constexpr double kCleaningQuantumSeekCount = 12;
 // A quantum is the job's part of the disk's time, applied to this many seek times.
 constexpr double kQuantumSeekCount = 20;
 constexpr uint32_t kMinStripedFragmentCount = 4;
@@ -221,6 +223,7 @@ bool FairQueue::IsDue(JobId job) {
 
 Duration FairQueue::ComputeQuantum(const Flow& flow, TurnReason reason) const {
   double seek_count = flow.is_reading ? kMinReadQuantumSeekCount : 0;
+  if (flow.job() == kCleanJob) seek_count = kCleaningQuantumSeekCount;
   if (reason == TurnReason::kTag || reason == TurnReason::kOrderingKey)
     seek_count = std::max(seek_count, kQuantumSeekCount * flow.entitled_fraction);
   return std::max(2 * costs_.slice_time, ConvertFromSeconds(seek_count * ConvertToSeconds(costs_.seek_time)));

@@ -84,6 +84,8 @@ void DiskWriter::AppendRecord(JobState& job, QueuedWrite& write) {
   appended_sequences_.insert(appended_sequences_.end(), sequence);
   ++job.reference_count;
   const ServiceReceipt receipt{.cost = write.size, .queue_time = dispatch_time - write.arrival_time};
+  // Where seeks are short, the cleaner reads scattered data at no extra cost.
+  const bool is_seeking = pipeline_.GetSeekTime() > options_.slice_time;
   store_.Append(std::move(write.record), write.payload,
                 [this, &job, sequence, dispatch_time, receipt = receipt, is_replica = write.is_replica,
                  length = write.payload.size(), done = std::move(write.done)](Result<void> result) mutable {
@@ -99,7 +101,7 @@ void DiskWriter::AppendRecord(JobState& job, QueuedWrite& write) {
                   }
                   appended_sequences_.erase(sequence);
                   CompleteFences();
-                });
+                }, is_seeking ? std::optional(job.id) : std::nullopt);
 }
 
 void DiskWriter::FailWrite(std::unique_ptr<QueuedWrite> write, Error error) {

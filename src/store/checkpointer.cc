@@ -243,7 +243,9 @@ void Checkpointer::Retire() {
 uint64_t Checkpointer::GetLogTarget() const {
   // Enough zones to last until the next checkpoint, if they are free.
   uint64_t length = interval_bytes_ * 3 / 2 + context_.geometry.zone_size;
-  if (is_cleaning_ || has_shortened_log_) length = std::min(length, log_.GetAvailableBytes() / 4);
+  const uint64_t quarter_bytes = log_.GetAvailableBytes() / 4;
+  if (log_share_ == LogShare::kQuarter || has_shortened_log_) length = std::min(length, quarter_bytes);
+  if (log_share_ == LogShare::kThreeQuarters) length = std::min(length, 3 * quarter_bytes);
   return log_.head_position() + length;
 }
 

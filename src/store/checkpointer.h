@@ -8,6 +8,9 @@
 
 namespace fairfs::store {
 
+// The part of the available space that the log lists as its own. The rest is left to zones outside the log.
+enum class LogShare : uint8_t { kQuarter, kThreeQuarters, kAll };
+
 // A checkpoint is a snapshot of the changes at one log position, appended to the log in the background.
 // It takes effect when both copies of the superblock refer to it. Errors become the log's failure.
 class Checkpointer {
@@ -23,8 +26,7 @@ class Checkpointer {
   void StartCheckpoint(bool is_full, Task done);
   // The log may only enter zones that the superblock lists. Lists more if the head has passed them.
   void ExtendLogIfNeeded();
-  // While the cleaner runs, the log leaves it most of the free zones.
-  void SetCleaning(bool is_cleaning) { is_cleaning_ = is_cleaning; }
+  void SetLogShare(LogShare share) { log_share_ = share; }
   // Frees most of the zones that the log has yet to enter, and leaves as many free from then on. They are
   // usable once no superblock is being written. Does nothing while one is, so the caller repeats it.
   void ShortenLog();
@@ -97,7 +99,7 @@ class Checkpointer {
   std::optional<Snapshot> snapshot_;
   std::deque<QueuedBlob> queued_blobs_;
   uint64_t queued_bytes_ = 0;
-  bool is_cleaning_ = false;
+  LogShare log_share_ = LogShare::kAll;
   bool has_shortened_log_ = false;
   bool is_retiring_ = false;
   bool is_writing_superblock_ = false;

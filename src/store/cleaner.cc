@@ -1,9 +1,8 @@
 #include "store/cleaner.h"
 
 #include <algorithm>
-#include <cstring>
+#include <functional>
 
-#include "common/checksum.h"
 #include "store/blob_reader.h"
 
 namespace fairfs::store {
@@ -169,14 +168,7 @@ void Cleaner::WriteBatch() {
   const Move& last = batch_.back().move;
   const uint64_t cleaned_bytes =
       last.source_address + last.length - context_.geometry.GetZoneAddress(victim_);
-  std::ranges::sort(batch_, {}, [](const ObjectMove& element) {
-    return std::tuple(element.object, element.move.offset, element.move.source_address);
-  });
-  const Buffer data = Buffer::Allocate(AlignUp(batch_bytes_, kBlockSize));
-  char* position = data.data();
-  for (ObjectMove& element : batch_)
-    position = std::ranges::copy(std::exchange(element.data, {}).view(), position).out;
-  std::memset(position, 0, data.size() - batch_bytes_);
+  const Buffer data = GatherMoves(batch_);
 
   const auto schedule_append = [this, data, cleaned_bytes](std::optional<uint64_t> address) {
     context_.scheduler->ScheduleAppend(controller_.GetCleanerJob(),
@@ -198,27 +190,8 @@ void Cleaner::WriteBatch() {
 }
 
 void Cleaner::AppendBatch(std::optional<uint64_t> destination_address, std::string_view data) {
-  uint64_t offset = 0;
-  for (auto next = batch_.begin(); next != batch_.end();) {
-    const ObjectId object = next->object;
-    std::vector<Move> moves;
-    uint64_t length = 0;
-    do {
-      moves.push_back(next->move);
-      length += next->move.length;
-    } while (++next != batch_.end() && next->object == object &&
-             length + next->move.length <= kMaxStripeUnit);
-    const std::string_view payload = data.substr(offset, length);
-    const bool is_appended =
-        destination_address
-            ? AppendEntry(ExternalRelocation{object, std::move(moves), *destination_address + offset}, {})
-            : AppendEntry(Relocation{object, std::move(moves), ComputeChecksum(payload)}, payload);
-    if (!is_appended) {
-      next_move_index_ = moves_.size();
-      break;
-    }
-    offset += length;
-  }
+  if (!AppendRelocations(batch_, destination_address, data, std::bind_front(&Cleaner::AppendEntry, this)))
+    next_move_index_ = moves_.size();
   batch_.clear();
   controller_.NotifyCleanerProgress();
   ScheduleStep(&Cleaner::StartBatch);

@@ -3,6 +3,7 @@
 
 #include "store/index.h"
 #include "store/log_writer.h"
+#include "store/relocation_batch.h"
 #include "store/relocation_zone.h"
 
 namespace fairfs::store {
@@ -42,12 +43,6 @@ class Cleaner {
   uint64_t GetDestinationBytes() const { return destination_.remaining_bytes(); }
 
  private:
-  struct ObjectMove {
-    ObjectId object;
-    Move move;
-    Buffer data;
-  };
-
   // Runs `step` soon, or once no checkpoint is overdue or being committed.
   void ScheduleStep(void (Cleaner::*step)());
   void ScanDirectory();

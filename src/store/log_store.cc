@@ -49,7 +49,7 @@ void LogStore::Start(StoreScheduler& scheduler) {
   space_manager_.Start();
 }
 
-void LogStore::Append(Record record, const Buffer& payload, Callback<void> done) {
+void LogStore::Append(Record record, const Buffer& payload, Callback<void> done, std::optional<JobId> job) {
   const uint64_t start_position = log_.head_position();
   // A logged write would change the digest by which another disk restores the lost page.
   const ObjectId* object = FindWrittenObject(record);
@@ -62,6 +62,7 @@ void LogStore::Append(Record record, const Buffer& payload, Callback<void> done)
         [done = std::move(done), error = ForwardError(frame)]() mutable { done(error); }));
     return;
   }
+  if (job && !payload.empty()) space_manager_.separator().AddWrite(*job, *frame, payload);
   index_.EnqueueFrame(std::move(*frame), std::move(done));
   space_manager_.NotifyRecordAppended(payload.size(), log_.head_position() - start_position);
 }

@@ -29,7 +29,7 @@ class LogStore final : public Store {
   ChunkStore& GetChunks() override { return chunks_; }
 
   Result<bool> CanAppend(uint64_t payload_size) override { return space_manager_.CanAppend(payload_size); }
-  void Append(Record record, const Buffer& payload, Callback<void> done) override;
+  void Append(Record record, const Buffer& payload, Callback<void> done, std::optional<JobId> job) override;
 
   uint64_t GetUnwrittenBytes() const override { return log_.GetUnwrittenBytes(); }
   uint64_t GetUnflushedBytes() const override { return log_.GetUnflushedBytes(); }

@@ -46,6 +46,7 @@ SpaceManager::SpaceManager(Context& context, ZoneTable& zones, LogWriter& log, I
       checkpointer_(checkpointer),
       chunk_zones_(chunk_zones),
       cleaner_(context, zones, log, index, *this),
+      separator_(context, zones, log, index, *this),
       interval_bytes_(interval_bytes),
       batch_bytes_(ComputeBatchBytes(context.geometry)),
       index_allowance_bytes_(context.geometry.GetTotalBytes() / 100 + 3 * kCheckpointOverhead),
@@ -237,8 +238,13 @@ void SpaceManager::Update() {
 
   if (blocked_payload_size_ && (HasSpace(AddZoneClaim(*blocked_payload_size_)) || IsStalled()))
     blocked_payload_size_.reset();
-  if (!IsStalled()) StartCleanerIfNeeded();
-  checkpointer_.SetCleaning(cleaner_.is_running());
+  if (!IsStalled()) {
+    separator_.Update(GetUsage().free_bytes);
+    StartCleanerIfNeeded();
+  }
+  checkpointer_.SetLogShare(cleaner_.is_running()       ? LogShare::kQuarter
+                            : separator_.IsSeparating() ? LogShare::kThreeQuarters
+                                                        : LogShare::kAll);
   if (!checkpointer_.is_running()) StartCheckpointIfNeeded();
   checkpointer_.ExtendLogIfNeeded();
   if (has_deferred_append_ && !blocked_payload_size_ && !AreAppendsPaused()) {
@@ -262,7 +268,9 @@ void SpaceManager::StartCleanerIfNeeded() {
   const uint64_t spare_bytes = log_.GetAvailableBytes() - std::min(log_.GetAvailableBytes(), reserve_bytes);
   const std::optional<uint32_t> victim = zones_.SelectVictim(
       std::min(max_live_bytes, spare_bytes / 9 * 8), index_.objects().GetPageMoveOverhead() / 2, is_needed);
-  if (victim) cleaner_.CleanZone(*victim);
+  if (!victim) return;
+  if (is_needed) separator_.RecordVictim(*victim);
+  if (!separator_.VacateZone(*victim)) cleaner_.CleanZone(*victim);
 }
 
 void SpaceManager::StartCheckpointIfNeeded() {
@@ -277,10 +285,13 @@ void SpaceManager::StartCheckpointIfNeeded() {
       (index_.objects().has_restored_pages() && HasSpace(0)) ||
       (is_space_low && releasable_bytes >= batch_bytes_ / 2 && !IsStalled())) {
     StartCheckpoint(/*is_full=*/false);
-  } else if (IsBlocked() && !cleaner_.is_running() && index_.GetPendingCount() == 0 &&
+  } else if (IsBlocked() && !cleaner_.is_running() && !separator_.is_running() && index_.GetPendingCount() == 0 &&
              (releasable_bytes != 0 || zones_.GetPinnedBytes() == 0)) {
     // Nothing else frees space now. A full checkpoint exposes the zones of the earlier ones to the cleaner.
-    if (releasable_bytes == 0) chunk_zones_.CloseStreams();
+    if (releasable_bytes == 0) {
+ chunk_zones_.CloseStreams();
+ separator_.CloseStreams();
+}
     StartCheckpoint(/*is_full=*/releasable_bytes == 0);
   }
 }

@@ -4,6 +4,7 @@
 #include "store/checkpointer.h"
 #include "store/chunk_zones.h"
 #include "store/cleaner.h"
+#include "store/lifetime_separator.h"
 
 namespace fairfs::store {
 
@@ -21,6 +22,8 @@ class SpaceManager final : private Cleaner::Controller {
   // Starts whatever background work is due, after the current task.
   void ScheduleUpdate();
   void NotifyRecordAppended(uint64_t payload_size, uint64_t frame_size);
+
+  LifetimeSeparator& separator() { return separator_; }
 
   // As in Store.
   void SetSpareTime(bool has_spare_time);
@@ -74,6 +77,7 @@ class SpaceManager final : private Cleaner::Controller {
   Checkpointer& checkpointer_;
   ChunkZones& chunk_zones_;
   Cleaner cleaner_;
+  LifetimeSeparator separator_;
 
   const uint64_t interval_bytes_;
   const uint64_t batch_bytes_;  // Space for cleaning several zones between two checkpoints.

@@ -148,8 +148,9 @@ class Store {
   // reserve of their own. Client writes are refused earlier, by StoreUsage::free_bytes.
   virtual Result<bool> CanAppend(uint64_t payload_size) = 0;
   // Adds the record to the tail of the log. Requires CanAppend. Invokes `done` when the record is
-  // durable and visible in the index.
-  virtual void Append(Record record, const Buffer& payload, Callback<void> done) = 0;
+  // durable and visible in the index. With `job`, the store may write the payload twice to save seeks later.
+  virtual void Append(Record record, const Buffer& payload, Callback<void> done,
+                      std::optional<JobId> job = std::nullopt) = 0;
 
   // Returns the appended bytes that have not been submitted to the device.
   virtual uint64_t GetUnwrittenBytes() const = 0;

@@ -52,9 +52,15 @@ class StoreHarness {
       read_bytes[job] += range.length;
       DirectScheduler::ScheduleRead(job, range, std::move(done));
     }
+    void ScheduleWrite(JobId job, uint64_t address, Buffer data, Durability durability,
+                       Callback<void> done) override {
+      direct_write_bytes += data.size();
+      DirectScheduler::ScheduleWrite(job, address, std::move(data), durability, std::move(done));
+    }
     void InvalidateRange(DiskRange range) override { on_invalidation(range); }
 
     std::map<JobId, uint64_t> read_bytes;
+    uint64_t direct_write_bytes = 0;
     absl::AnyInvocable<void(DiskRange)> on_invalidation = [](DiskRange) {};
   };
 
@@ -95,7 +101,7 @@ class StoreHarness {
     executor.RunUntil([&] { return !(can_append = store->CanAppend(payload.size())) || *can_append; });
     FAIRFS_RETURN_IF_ERROR(can_append);
     if (!*can_append) return MakeError(ErrorCode::kDeadlineExceeded, "CanAppend stayed false");
-    store->Append(std::move(record), payload, std::move(done));
+    store->Append(std::move(record), payload, std::move(done), job);
     scheduler->NotifyLogChanged();
     return {};
   }
@@ -155,6 +161,7 @@ class StoreHarness {
   std::shared_ptr<MemoryImage> image;
   StoreOptions options;
   Duration max_latency{};
+  std::optional<JobId> job;  // Of the following appends.
   bool is_modelled = false;  // Adds the delays of the reference disk.
   std::shared_ptr<MemoryDevice> device;
   std::unique_ptr<ModelledDevice> modelled_device;

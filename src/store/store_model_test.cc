@@ -110,7 +110,7 @@ class Model {
 
 class RandomRun {
  public:
-  explicit RandomRun(uint64_t seed) : random_(seed), harness_(8 * kMiB, {}, seed) {
+  explicit RandomRun(uint64_t seed, bool has_minority_jobs = false) : has_minority_jobs_(has_minority_jobs), random_(seed), harness_(8 * kMiB, {}, seed) {
     harness_.options = {.index_cache_bytes = Choose({1, 20'000, 1'000'000}),
                         .zone_size = Choose({0, 32 * kKiB, 128 * kKiB}),
                         .checkpoint_interval_bytes = Choose({0, 64 * kKiB, 512 * kKiB})};
@@ -120,6 +120,7 @@ class RandomRun {
   void Run(int step_count) {
     ASSERT_OK(harness_.Open());
     for (int step = 0; step < step_count && !testing::Test::HasFailure(); ++step) {
+      if (has_minority_jobs_) harness_.job = JobId{Draw(6) == 0 ? 2 + Draw(3) : 1};
       AppendRandomRecord();
       if (Draw(3) == 0) harness_.executor.RunFor(Duration(Draw(Draw(200) == 0 ? 2'000'000'000 : 4'000'000)));
       harness_.store->SetSpareTime(step % 300 >= 200);
@@ -280,6 +281,7 @@ class RandomRun {
     return object;
   }
 
+  const bool has_minority_jobs_;
   std::mt19937_64 random_;
   StoreHarness harness_;
   Model model_;  // Of the acknowledged records.
@@ -296,6 +298,15 @@ TEST(StoreModelTest, MatchesModelAcrossCrashes) {
   for (uint64_t seed = first_seed; seed < first_seed + 12 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     RandomRun(seed).Run(1500);
+  }
+}
+
+TEST(StoreModelTest, MatchesModelWhileMinorityJobsAreSeparated) {
+  const uint64_t first_seed =
+      GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * 100 : 0;
+  for (uint64_t seed = first_seed; seed < first_seed + 12 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RandomRun(seed, /*has_minority_jobs=*/true).Run(1500);
   }
 }
 

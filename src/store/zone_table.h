@@ -22,6 +22,8 @@ class ZoneTable {
   void RecordDeletion(uint32_t zone) { zones_[zone].has_deletions = true; }
   void RecordEviction(uint32_t zone) { zones_[zone].has_deletions = zones_[zone].has_evictions = true; }
   uint64_t GetLiveBytes(uint32_t zone) const { return zones_[zone].live_bytes; }
+  // False for a zone that the cleaner or chunks have filled, or that the log has left before Open.
+  bool IsLogZone(uint32_t zone) const { return zones_[zone].end_log_index != 0; }
   // The zone is not reused while a copy of the result exists.
   const std::shared_ptr<void>& GetPin(uint32_t zone);
 
