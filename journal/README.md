@@ -25,6 +25,7 @@ the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each
 - [The stripe unit, and the log against writes in place](stripe-unit.md)
 - [The store](store.md)
 - [The cleaner](cleaner.md)
+- [Data of different lifetimes](lifetimes.md)
 - [Full disks: members reserve space](full-disks.md)
 - [Late disks, blocking I/O and descriptor shortages](disk-access.md)
 

@@ -91,3 +91,4 @@ with a weight of 5, and lost 2% to 7% more in total.
 A second append position for slow writers was not built. In every commit it costs two seeks for 17 ms of data, or 35%. Collected for
 150 ms it costs 7%, and delays those writers by as much. It would have to be on from the first write, long before the store can know whether
 the log will wrap, to save 3% of this run. So such workloads keep disks of up to three times their data.
+[Moves from memory](lifetimes.md) later gave slow writers zones of their own without that position.

@@ -86,22 +86,24 @@ void DiskWriter::AppendRecord(JobState& job, QueuedWrite& write) {
   const ServiceReceipt receipt{.cost = write.size, .queue_time = dispatch_time - write.arrival_time};
   // Where seeks are short, the cleaner reads scattered data at no extra cost.
   const bool is_seeking = pipeline_.GetSeekTime() > options_.slice_time;
-  store_.Append(std::move(write.record), write.payload,
-                [this, &job, sequence, dispatch_time, receipt = receipt, is_replica = write.is_replica,
-                 length = write.payload.size(), done = std::move(write.done)](Result<void> result) mutable {
-                  --job.reference_count;
-                  if (result) {
-                    ++(is_replica ? job.counters.replica_write_count : job.counters.write_count);
-                    (is_replica ? job.counters.replica_write_bytes : job.counters.write_bytes) += length;
-                    receipt.disk_time = executor_.GetTime() - dispatch_time;
-                    job.RecordCompletion(receipt);
-                    done(receipt);
-                  } else {
-                    done(ForwardError(result));
-                  }
-                  appended_sequences_.erase(sequence);
-                  CompleteFences();
-                }, is_seeking ? std::optional(job.id) : std::nullopt);
+  store_.Append(
+      std::move(write.record), write.payload,
+      [this, &job, sequence, dispatch_time, receipt = receipt, is_replica = write.is_replica,
+       length = write.payload.size(), done = std::move(write.done)](Result<void> result) mutable {
+        --job.reference_count;
+        if (result) {
+          ++(is_replica ? job.counters.replica_write_count : job.counters.write_count);
+          (is_replica ? job.counters.replica_write_bytes : job.counters.write_bytes) += length;
+          receipt.disk_time = executor_.GetTime() - dispatch_time;
+          job.RecordCompletion(receipt);
+          done(receipt);
+        } else {
+          done(ForwardError(result));
+        }
+        appended_sequences_.erase(sequence);
+        CompleteFences();
+      },
+      is_seeking ? std::optional(job.id) : std::nullopt);
 }
 
 void DiskWriter::FailWrite(std::unique_ptr<QueuedWrite> write, Error error) {

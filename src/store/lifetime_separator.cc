@@ -38,15 +38,18 @@ void LifetimeSeparator::MoveStream(MinorityWrites::StreamId stream) {
   const Buffer data = GatherMoves(batch.moves);
   const uint64_t entry_bytes = batch.moves.size() * sizeof(Move);
   const uint64_t address = destination->range.address;
-  Task append = context_.lifetime.Guard([this, batch = std::move(batch), destination = std::move(*destination),
-                                         data] { AppendBatch(batch, destination, data); });
+  Task append =
+      context_.lifetime.Guard([this, batch = std::move(batch), destination = std::move(*destination), data] {
+        AppendBatch(batch, destination, data);
+      });
   ++pending_count_;
   context_.scheduler->ScheduleWrite(
       controller_.GetCleanerJob(), address, data, Durability::kFlushed,
-      context_.lifetime.Guard([this, entry_bytes, append = std::move(append)](const Result<void>& result) mutable {
-        if (!result) return log_.SetFailure(result.error());
-        context_.scheduler->ScheduleAppend(controller_.GetCleanerJob(), entry_bytes, std::move(append));
-      }));
+      context_.lifetime.Guard(
+          [this, entry_bytes, append = std::move(append)](const Result<void>& result) mutable {
+            if (!result) return log_.SetFailure(result.error());
+            context_.scheduler->ScheduleAppend(controller_.GetCleanerJob(), entry_bytes, std::move(append));
+          }));
 }
 
 std::optional<StreamZones::Allocation> LifetimeSeparator::Allocate(MinorityWrites::StreamId stream,
@@ -66,15 +69,16 @@ std::optional<StreamZones::Allocation> LifetimeSeparator::Allocate(MinorityWrite
 
 void LifetimeSeparator::AppendBatch(const MinorityWrites::Batch& batch,
                                     const StreamZones::Allocation& destination, const Buffer& data) {
-  AppendRelocations(batch.moves, destination.range.address, data.view(), [&](LogEntry entry, std::string_view) {
-    Result<Frame> frame = log_.AppendFrame(std::move(entry), {}, controller_.GetCleanerReserve());
-    if (!frame) return false;
-    ++pending_count_;
-    // The zone stays open until it has the live bytes.
-    index_.EnqueueFrame(std::move(*frame),
-                        [this, open_zone = destination.open_zone](const Result<void>&) { CompleteStep(); });
-    return true;
-  });
+  AppendRelocations(
+      batch.moves, destination.range.address, data.view(), [&](LogEntry entry, std::string_view) {
+        Result<Frame> frame = log_.AppendFrame(std::move(entry), {}, controller_.GetCleanerReserve());
+        if (!frame) return false;
+        ++pending_count_;
+        // The zone stays open until it has the live bytes.
+        index_.EnqueueFrame(std::move(*frame), [this, open_zone = destination.open_zone](
+                                                   const Result<void>&) { CompleteStep(); });
+        return true;
+      });
   CompleteStep();
 }
 

@@ -131,7 +131,8 @@ TEST_F(LifetimeSeparatorTest, PowerLossAtAnyStepOfAMoveLosesNothing) {
 TEST_F(LifetimeSeparatorTest, TheWholeCapacityStaysUsable) {
   WriteCheckpoints(2 * kCheckpointsPerLap);
   for (uint64_t offset = 0; store->GetUsage().free_bytes >= kPieceSize && !HasFailure(); offset += kPieceSize)
-    WritePiece(offset / kPieceSize % 8 == 0 ? JobId{4 + offset / kPieceSize % 5} : kCheckpointJob, 9, offset, kPieceSize);
+    WritePiece(offset / kPieceSize % 8 == 0 ? JobId{4 + offset / kPieceSize % 5} : kCheckpointJob, 9, offset,
+               kPieceSize);
   for (uint64_t step = 0; step < 300 && !HasFailure(); ++step)
     WritePiece(JobId{step % 8 == 0 ? 4 + step % 5 : 1}, 9, MixBits(step) % 256 * kPieceSize, kPieceSize);
   VerifyOutputs();
@@ -144,7 +145,8 @@ class MinorityWritesTest : public testing::Test {
 
   MinorityWritesTest() { zones_.CommitCheckpoint(0, {}, zones_.ListEmptyZones()); }
 
-  void Apply(Record record, PayloadRanges ranges = {}, std::optional<JobId> job = {}, const Buffer& payload = {}) {
+  void Apply(Record record, PayloadRanges ranges = {}, std::optional<JobId> job = {},
+             const Buffer& payload = {}) {
     Frame frame{std::move(record), std::move(ranges), {0, ++sequence_}};
     if (job) writes_.AddWrite(*job, frame, payload);
     index_.EnqueueFrame(std::move(frame), nullptr);

@@ -81,9 +81,8 @@ void MinorityWrites::ClassifyJobs() {
 }
 
 MinorityWrites::StreamId MinorityWrites::GetLargestStream() const {
-  return std::ranges::max_element(streams_, {}, [](const auto& entry) {
-           return entry.second.memory_bytes;
-         })->first;
+  return std::ranges::max_element(streams_, {}, [](const auto& entry) { return entry.second.memory_bytes; })
+      ->first;
 }
 
 std::optional<MinorityWrites::StreamId> MinorityWrites::FindFullStream() const {
@@ -125,12 +124,13 @@ uint64_t MinorityWrites::CountLiveBytes(StreamId id) {
 MinorityWrites::Batch MinorityWrites::TakeBatch(StreamId id, uint64_t max_bytes) {
   Stream& stream = streams_.at(id);
   Batch batch;
-  while (!stream.writes.empty() && IsApplied(stream.writes.front()) && batch.moves.size() < kMaxExtentsPerTask) {
+  while (!stream.writes.empty() && IsApplied(stream.writes.front()) &&
+         batch.moves.size() < kMaxExtentsPerTask) {
     Write& write = stream.writes.front();
     auto& [object, move, data] = write.element;
     // A write is split only between its checksum blocks.
-    const auto length =
-        static_cast<uint32_t>(move.length <= max_bytes ? move.length : AlignDown(max_bytes, kChecksumBlockSize));
+    const auto length = static_cast<uint32_t>(
+        move.length <= max_bytes ? move.length : AlignDown(max_bytes, kChecksumBlockSize));
     if (length == 0) break;
     batch.moves.push_back({object, {move.offset, move.source_address, length}, data.Slice(0, length)});
     batch.source_pins.push_back(write.source_pin.lock());
@@ -156,11 +156,11 @@ bool MinorityWrites::IsLive(const Write& write) {
   if (extents == nullptr) return false;
   const Move& move = write.element.move;
   bool is_live = false;
-  extents->VisitExtents(move.offset, move.offset + move.length, kMaxExtentsPerTask,
-                        [&](const StoredExtent& extent) {
-                          is_live = is_live || (extent.has_blocks() && extent.address - extent.offset ==
-                                                                           move.source_address - move.offset);
-                        });
+  extents->VisitExtents(
+      move.offset, move.offset + move.length, kMaxExtentsPerTask, [&](const StoredExtent& extent) {
+        is_live = is_live || (extent.has_blocks() &&
+                              extent.address - extent.offset == move.source_address - move.offset);
+      });
   return is_live;
 }
 

@@ -33,7 +33,8 @@ class MinorityWrites {
   std::optional<StreamId> FindStreamInZone(uint32_t zone) const;
   // Discards those of the stream's applied writes that are no longer live, and returns the bytes of the rest.
   uint64_t CountLiveBytes(StreamId stream);
-  // Removes up to `max_bytes`, a multiple of the block size, of the bytes that CountLiveBytes has just counted.
+  // Removes up to `max_bytes`, a multiple of the block size, of the bytes that CountLiveBytes has just
+  // counted.
   Batch TakeBatch(StreamId stream, uint64_t max_bytes);
 
  private:

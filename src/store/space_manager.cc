@@ -285,13 +285,13 @@ void SpaceManager::StartCheckpointIfNeeded() {
       (index_.objects().has_restored_pages() && HasSpace(0)) ||
       (is_space_low && releasable_bytes >= batch_bytes_ / 2 && !IsStalled())) {
     StartCheckpoint(/*is_full=*/false);
-  } else if (IsBlocked() && !cleaner_.is_running() && !separator_.is_running() && index_.GetPendingCount() == 0 &&
-             (releasable_bytes != 0 || zones_.GetPinnedBytes() == 0)) {
+  } else if (IsBlocked() && !cleaner_.is_running() && !separator_.is_running() &&
+             index_.GetPendingCount() == 0 && (releasable_bytes != 0 || zones_.GetPinnedBytes() == 0)) {
     // Nothing else frees space now. A full checkpoint exposes the zones of the earlier ones to the cleaner.
     if (releasable_bytes == 0) {
- chunk_zones_.CloseStreams();
- separator_.CloseStreams();
-}
+      chunk_zones_.CloseStreams();
+      separator_.CloseStreams();
+    }
     StartCheckpoint(/*is_full=*/releasable_bytes == 0);
   }
 }

@@ -110,7 +110,8 @@ class Model {
 
 class RandomRun {
  public:
-  explicit RandomRun(uint64_t seed, bool has_minority_jobs = false) : has_minority_jobs_(has_minority_jobs), random_(seed), harness_(8 * kMiB, {}, seed) {
+  explicit RandomRun(uint64_t seed, bool has_minority_jobs = false)
+      : has_minority_jobs_(has_minority_jobs), random_(seed), harness_(8 * kMiB, {}, seed) {
     harness_.options = {.index_cache_bytes = Choose({1, 20'000, 1'000'000}),
                         .zone_size = Choose({0, 32 * kKiB, 128 * kKiB}),
                         .checkpoint_interval_bytes = Choose({0, 64 * kKiB, 512 * kKiB})};

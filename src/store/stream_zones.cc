@@ -12,8 +12,7 @@ void StreamZones::SetMaxStreamCount(uint64_t count) {
 std::optional<StreamZones::Allocation> StreamZones::Allocate(uint64_t stream, uint64_t max_length) {
   auto entry = std::ranges::find(streams_, stream, &Stream::id);
   if (entry == streams_.end()) {
-    if (streams_.size() < max_stream_count_)
-      return std::nullopt;
+    if (streams_.size() < max_stream_count_) return std::nullopt;
     entry = streams_.begin();
     entry->id = stream;
   }
