@@ -194,6 +194,23 @@ TEST_F(RepairTest, CopiesWithDifferentDamagedBlocksRepairEachOther) {
   ExpectIntactReplicas();
 }
 
+TEST_F(RepairTest, ScrubRepairsAllObjectsWithinItsPeriod) {
+  // At the scrub's minimum rate, a pass would take twice the period.
+  constexpr Duration kPeriod = 8s;
+  constexpr uint64_t kWriteLength = 64 * kKiB;
+  StartCluster({.storage_host_count = 2, .scrub_period = kPeriod});
+  std::map<uint64_t, OperationId> writes;
+  for (uint64_t offset = 0; offset < 4 * kMiB; offset += kWriteLength) {
+    const OperationId write = Run(0, MakeWrite(offset, kWriteLength)).id;
+    if (offset % (4 * kWriteLength) == 0) writes[offset] = write;
+  }
+  EmptyCaches();
+  for (const auto& [offset, write] : writes) CorruptData(*primary_, write, offset);
+  RunFor(kPeriod);
+  for (const auto& [offset, write] : writes) CorruptData(*secondary_, write, offset);
+  for (const auto& [offset, write] : writes) ExpectRange(offset, kWriteLength, write);
+}
+
 TEST_F(RepairTest, DamageThatIsOverwrittenDuringTheScrubIsNotReported) {
   StartCluster();
   const OperationId write = Run(0, MakeWrite(0, 16 * kBlock)).id;
