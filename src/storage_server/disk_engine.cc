@@ -216,8 +216,9 @@ std::optional<TimePoint> DiskEngine::SubmitNextOperation() {
   // The cleaner queues its work as kUrgentJob while writes are blocked, but may have queued a batch before.
   const bool is_cleaning_urgent =
       !writer_.blocked_jobs().empty() && is_backlogged(kCleanJob) && !is_backlogged(kUrgentJob);
-  const Pick pick =
-      is_cleaning_urgent ? Pick{.job = kCleanJob, .reason = TurnReason::kDeadline} : fair_queue_.PickNext();
+  Pick pick = fair_queue_.PickNext();
+  if (is_cleaning_urgent && (!pick.job || pick.reason != TurnReason::kPreemption))
+    pick = {.job = kCleanJob, .reason = TurnReason::kDeadline};
   if (!pick.job) {
     // More writes may arrive while the device works, so this flush is submitted as late as possible.
     const TimePoint commit_time =
