@@ -30,7 +30,8 @@ A trace of each victim showed the causes:
 | Moves from memory into the cleaner's zone | 271 | | 33 | 52.3 |
 | A zone of their own, and fewer superblock writes | 284 | | 26 | |
 | A zone for each job | 312 | 311 | 12 | 59.0 |
-| The cleaner's turn is 12 seeks long, so a move takes one turn | 323 (with 16 seeks) | 326 | 12 | 57.6 |
+| The cleaner's turn is 12 seeks long, so a move takes one turn | 323 (with 16 seeks) | 326 (325 with seed 2) | 12 | 57.6 |
+| All disks start their moves at the same wall times, so blocking writers pause once | | 332 | 11 | 57.3 |
 
 With a zone for each job the cleaner reads almost nothing. Of the remaining loss, the second write takes 6% of the disk's time, the moves' seeks 2%, checkpoints 2%,
 and the log's jumps between scattered zones 2%. The last two come from zones of 16 MiB, and would be far smaller on a real disk.
@@ -45,6 +46,11 @@ Letting reads preempt the cleaner matters where it still runs. By itself it lowe
   Until then the oldest writes just leave memory, so a log that never needs cleaning pays nothing.
 
 The open zones are limited by the free space, and are closed before a write is refused.
+
+## Flash
+
+A checkpoint of 400 MiB/s migrated for 30 s through the 512 MiB drives of `lab-sustained.toml`, which wrapped four times. The drives wrote 1.064 bytes for each byte,
+and 1.078 beside that workload's long-lived writer of 3 MiB/s. A write of 64 KiB that commits alone is padded to 68 KiB, which explains 1.063. So flash needs no separation.
 
 ## What did not help
 

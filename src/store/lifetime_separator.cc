@@ -5,6 +5,8 @@ namespace {
 
 // Once the log has advanced by this many disk sizes without a victim, the separation must prove useful again.
 constexpr uint64_t kActiveLapCount = 4;
+// Blocking writers wait for their slowest disk, so all disks make their moves at multiples of this wall time.
+constexpr Duration kMoveInterval = 400ms;
 
 }  // namespace
 
@@ -19,7 +21,9 @@ void LifetimeSeparator::RecordVictim(uint32_t zone) {
 void LifetimeSeparator::Update(uint64_t spare_bytes) {
   destinations_.SetMaxStreamCount(spare_bytes / context_.geometry.zone_size);
   if (!IsActive() || is_running()) return;
-  if (const auto stream = writes_.FindFullStream()) MoveStream(*stream);
+  const int64_t interval_index = context_.executor.GetWallTime().time_since_epoch() / kMoveInterval;
+  const bool is_new_interval = std::exchange(interval_index_, interval_index) != interval_index;
+  if (const auto stream = writes_.FindLargeStream(/*is_deferrable=*/!is_new_interval)) MoveStream(*stream);
 }
 
 bool LifetimeSeparator::VacateZone(uint32_t zone) {

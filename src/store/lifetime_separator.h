@@ -55,6 +55,7 @@ class LifetimeSeparator {
   StreamZones destinations_;
 
   uint64_t active_end_position_ = 0;
+  int64_t interval_index_ = 0;
   size_t pending_count_ = 0;  // The batch that is being written, and its frames until they are applied.
 };
 

@@ -10,8 +10,9 @@ namespace {
 // A run of this size takes several times longer to write than its two seeks.
 constexpr uint64_t kMaxRunBytes = 4 * kMiB;
 constexpr uint64_t kMinRunsPerDisk = 256;
-// In runs: the memory at which a smaller stream is full too, and at which writes are displaced.
-constexpr uint64_t kFullRunCount = 4;
+// In runs: the memory at which a move may start, at which it must, and at which writes are displaced.
+constexpr uint64_t kMinRunCount = 2;
+constexpr uint64_t kUrgentRunCount = 5;
 constexpr uint64_t kMaxRunCount = 6;
 constexpr uint64_t kWriteMemoryOverhead = 256;
 // A minority job writes at most this fraction of what the largest does, and all of them together at most this
@@ -85,12 +86,9 @@ MinorityWrites::StreamId MinorityWrites::GetLargestStream() const {
       ->first;
 }
 
-std::optional<MinorityWrites::StreamId> MinorityWrites::FindFullStream() const {
-  if (memory_bytes_ < run_bytes_) return std::nullopt;
-  const StreamId largest = GetLargestStream();
-  if (streams_.at(largest).memory_bytes < run_bytes_ && memory_bytes_ < kFullRunCount * run_bytes_)
-    return std::nullopt;
-  return largest;
+std::optional<MinorityWrites::StreamId> MinorityWrites::FindLargeStream(bool is_deferrable) const {
+  if (memory_bytes_ < (is_deferrable ? kUrgentRunCount : kMinRunCount) * run_bytes_) return std::nullopt;
+  return GetLargestStream();
 }
 
 std::optional<MinorityWrites::StreamId> MinorityWrites::FindStreamInZone(uint32_t zone) const {

@@ -28,8 +28,8 @@ class MinorityWrites {
   void AddWrite(JobId job, const Frame& frame, const Buffer& payload);
 
   bool empty() const { return memory_bytes_ == 0; }
-  // Returns the largest stream, if further writes will soon displace some of it.
-  std::optional<StreamId> FindFullStream() const;
+  // Returns the largest stream if there is enough to move or, with `is_deferrable`, if it would soon be lost.
+  std::optional<StreamId> FindLargeStream(bool is_deferrable) const;
   std::optional<StreamId> FindStreamInZone(uint32_t zone) const;
   // Discards those of the stream's applied writes that are no longer live, and returns the bytes of the rest.
   uint64_t CountLiveBytes(StreamId stream);
