@@ -165,11 +165,10 @@ class Benchmark:
             self.measure_phases("hard", directories, file_count, write_files, stat_files, remove_files)
 
     def measure_stat(self) -> None:
-        file_count, pass_count = 1000, round(100 * self.scale)
+        file_count, pass_count = 1000, round(500 * self.scale)
         with self.mount() as root:
             (root / "stat").mkdir()
             create_files(root / "stat", 0, file_count)
-            time.sleep(6)  # The kernel caches no entry of a directory that has just changed.
             stat_files(root / "stat", 0, file_count)
             with self.measure("warm stat", file_count * pass_count):
                 for _ in range(pass_count):

@@ -1,12 +1,16 @@
-// The KernelControl of a real mount.
+// The KernelControl and the TimeoutControl of a real mount.
 #pragma once
+
+#include <climits>
 
 #include "fuse/kernel_channel.h"
 #include "fuse/kernel_control.h"
+#include "fuse/kernel_features.h"
+#include "fuse/kernel_timeouts.h"
 
 namespace fairfs {
 
-class AgentKernelControl final : public KernelControl {
+class AgentKernelControl final : public KernelControl, public TimeoutControl {
  public:
   AgentKernelControl(Executor& executor, KernelAgent& agent, KernelChannel& channel)
       : agent_(agent),
@@ -47,6 +51,21 @@ class AgentKernelControl final : public KernelControl {
                  .length = page_end.value_or(0)});
   }
   void WaitForQueuedWriteBacks(Task done) override { channel_.WaitForQueuedWriteBacks(std::move(done)); }
+
+  bool CanExpireEntries() const override { return HasEntryExpiry(channel_.init_request()); }
+  void ExpireEntries(FileId directory, std::vector<std::string> names, Task done) override {
+    std::string batch;
+    for (; !names.empty() && batch.size() + names.back().size() < PATH_MAX; names.pop_back())
+      batch += names.back() + '\0';
+    agent_.Send(
+        {.kind = AgentCommand::Kind::kExpireEntries, .node = directory.value, .path = std::move(batch)},
+        [this, directory, names = std::move(names), done = std::move(done)](int64_t) mutable {
+          names.empty() ? done() : ExpireEntries(directory, std::move(names), std::move(done));
+        });
+  }
+  bool HasAppliedReply(uint32_t thread_id, std::optional<Duration>& first_cpu_time) override {
+    return fairfs::HasAppliedReply(thread_id, first_cpu_time);
+  }
 
  private:
   KernelAgent& agent_;

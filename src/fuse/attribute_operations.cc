@@ -68,7 +68,8 @@ void ScheduleLinkCheck(const KernelRequest& request, const std::shared_ptr<Kerne
     const Result<bool> is_link = IsInLinkCall(request.GetThreadId());
     if (!is_link && is_link.error().code == ErrorCode::kWouldBlock)
       return ScheduleLinkCheck(request, file, attributes, is_answered);
-    if (!is_link && request.walk().FollowsLinkLookups(attributes.inode))
+    const bool is_cached = request.mount().files.timeouts().FindName(FileId{attributes.inode}) != nullptr;
+    if (!is_link && (is_cached || request.walk().FollowsLinkLookups(attributes.inode)))
       return SchedulePossibleLinkReply(request, attributes, is_answered);
     if (!is_link || !*is_link) return;
     *is_answered = true;
@@ -96,13 +97,13 @@ void ReplyAttributes(const KernelRequest& request, NodeId node, bool is_seek,
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{node});
   if (!kernel) {
     request.walk().RecordReportedSize(node, attributes.size);
-    Duration timeout = node == attributes.inode ? request.mount().files.GetAttributeTimeout(attributes) : 0s;
-    if (timeout != 0s && attributes.type == FileType::kDirectory) {
-      const auto ancestors = request.mount().directories.ListVerifiedAncestors(attributes);
-      if (ancestors) request.mount().files.RecordDirectoryTimeout(FileId{node}, *ancestors);
-      if (!ancestors) timeout = 0s;
-    }
-    return SendAttributes(request, attributes, timeout);
+    const auto ancestors = attributes.type == FileType::kDirectory
+                               ? request.mount().directories.ListVerifiedAncestors(attributes)
+                               : std::vector<FileId>();
+    const bool may_cache = node == attributes.inode && ancestors;
+    return SendAttributes(
+        request, attributes,
+        may_cache ? request.mount().files.GrantAttributeTimeout(attributes, *ancestors) : 0s);
   }
   // The file may be closed before this thread's open arrives.
   const bool is_applied = kernel->IsExact() && kernel->size() == attributes.size;
@@ -171,9 +172,27 @@ void ReplyDirectoryAttributes(const KernelRequest& request, NodeId node, bool is
   directories.RelocateAfterRenames(moved_directory, request.options(), std::move(verify));
 }
 
+void LoadAndReplyAttributes(const KernelRequest& request, NodeId node, bool is_seek) {
+  LoadAttributes(request, GetFileId(node), [request, node, is_seek](Result<FileAttributes> attributes) {
+    // The kernel checks the permissions of a directory before it follows "..".
+    if (attributes && attributes->type == FileType::kDirectory)
+      return ReplyDirectoryAttributes(request, node, is_seek, *attributes);
+    // The file may have been deleted since its lookup.
+    std::optional<FileAttributes> fallback = request.walk().FindLookupAttributes(node);
+    if (!fallback) fallback = request.mount().directories.FindRemovedAttributes(GetFileId(node));
+    if (!attributes && attributes.error().code == ErrorCode::kStaleHandle && fallback &&
+        fallback->is_size_exact)
+      attributes = *fallback;
+    if (!attributes) return request.ReplyError(ConvertToErrno(attributes.error().code));
+    if (is_seek) return ReplyAttributes(request, node, is_seek, *attributes);
+    ReplyWithAppliedPermissions(request, node, *attributes);
+  });
+}
+
 // The kernel passes a handle only for lseek.
 void GetAttributes(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info* info) {
   const KernelRequest request(raw_request);
+  request.mount().files.timeouts().RecordRequest(request.GetThreadId());
   if (node == kUnreachableDirectory.value) {
     if (!IsFromAgent(request)) return request.ReplyError(EACCES);
     return SendAttributes(request, BuildUnreachableDirectoryAttributes());
@@ -188,22 +207,10 @@ void GetAttributes(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info* info
             request.mount().files.FindKernelAttributes(FileId{node}).value_or(kernel->attributes())));
   if (const std::optional<FileAttributes> created = request.walk().TakeCreatedAttributes(node))
     return ReplyAttributes(request, node, info != nullptr, *created);
-  SyncLastWriter(request, GetFileId(node), [request, node, is_seek = info != nullptr] {
-    LoadAttributes(request, GetFileId(node), [request, node, is_seek](Result<FileAttributes> attributes) {
-      // The kernel checks the permissions of a directory before it follows "..".
-      if (attributes && attributes->type == FileType::kDirectory)
-        return ReplyDirectoryAttributes(request, node, is_seek, *attributes);
-      // The file may have been deleted since its lookup.
-      std::optional<FileAttributes> fallback = request.walk().FindLookupAttributes(node);
-      if (!fallback) fallback = request.mount().directories.FindRemovedAttributes(GetFileId(node));
-      if (!attributes && attributes.error().code == ErrorCode::kStaleHandle && fallback &&
-          fallback->is_size_exact)
-        attributes = *fallback;
-      if (!attributes) return request.ReplyError(ConvertToErrno(attributes.error().code));
-      if (is_seek) return ReplyAttributes(request, node, is_seek, *attributes);
-      ReplyWithAppliedPermissions(request, node, *attributes);
-    });
-  });
+  request.mount().files.timeouts().WaitUntilExpired(
+      GetFileId(node), [request, node, is_seek = info != nullptr] {
+        SyncLastWriter(request, GetFileId(node), [=] { LoadAndReplyAttributes(request, node, is_seek); });
+      });
 }
 
 // The kernel applies this reply whatever has happened since the request, and no caller sees it.

@@ -151,10 +151,9 @@ void RepeatExecutionCheck(const KernelRequest& request, const std::shared_ptr<Mo
                           Task done) {
   const std::shared_ptr<CachedInode> inode =
       handle->is_executing ? request.mount().metadata.Find(handle->id) : nullptr;
-  const bool may_conflict =
-      handle->is_executing
-          ? !inode || inode->lease.writer_count != 0
-          : handle->is_writable && (handle->file->GetAttributes().mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
+  const bool may_conflict = handle->is_executing
+                                ? !inode || inode->lease.writer_count != 0
+                                : handle->is_writable && IsExecutable(handle->file->GetAttributes());
   if (!may_conflict) return done();
   SendExecutionCheck(request, handle->id, handle->is_executing, std::move(done), handle);
 }
@@ -172,6 +171,7 @@ void OpenExisting(const KernelRequest& request, FileId file, int flags, const Pr
   MountState& mount = request.mount();
   const OpenRequest open = BuildOpenRequest(request, {file}, flags & ~O_EXCL, settings);
   const PathReference* name = request.walk().FindLookupName(file.value);
+  if (name == nullptr) name = mount.files.timeouts().FindName(file);
   if (name != nullptr && !open.is_writable && (flags & O_DIRECT) == 0)
     mount.directory_read_ahead.RecordOpen(request.GetThreadId(), *name, open);
   // The kernel has checked the permissions.
@@ -490,7 +490,12 @@ void HandleCloseNotice(MountState& mount, const LeaseNotice& notice, NoticeCallb
 }
 
 void CheckRemoteExecution(const KernelRequest& request, FileId file, Task done) {
-  if (!request.walk().MayBeExecutable(file.value)) return done();
+  MountState& mount = request.mount();
+  const std::shared_ptr<CachedInode> inode = mount.metadata.Find(file);
+  const bool may_be_executable =
+      inode ? IsExecutable(inode->attributes)
+            : mount.files.timeouts().FindName(file) != nullptr || request.walk().MayBeExecutable(file.value);
+  if (!may_be_executable) return done();
   SendExecutionCheck(request, file, /*is_for_execution=*/false, std::move(done));
 }
 

@@ -44,7 +44,8 @@ struct AgentCommand {
                   // descriptor of `node` in one of `thread_ids` replaces it.
     kSetMount,    // The mount has the device number `node`. Looks up the probe directory `path`, if any.
     kReleaseMount,        // Answers kUnmountReport: the kernel has no open file, so the connection may end.
-    kInvalidateEntry,     // Drops the kernel's entry `path` of the directory `node`.
+    kExpireEntries,       // Ends the timeouts of entries of the directory `node`. A NUL follows each name in
+                          // `path`.
     kRefreshPermissions,  // Makes the kernel send a setattr for `path`, which the daemon does not execute.
     kRefuseRequests,      // The daemon reads no more requests, so the agent fails them with ENOTCONN.
     kRecordOpener,        // The process `node` has opened a file after kReleaseMount.

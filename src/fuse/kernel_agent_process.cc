@@ -62,6 +62,17 @@ void RaiseKernelSize(int device, NodeId node, uint64_t size) {
          {std::bit_cast<const char*>(uintptr_t{1}), 1});
 }
 
+// Without FUSE_EXPIRE_ONLY, the kernel would detach an entry that is in use, and any mount on it.
+void ExpireEntries(int device, NodeId directory, std::string_view names) {
+  constexpr uint32_t kExpireOnlyFlag = 1;
+  while (!names.empty()) {
+    const auto length = static_cast<uint32_t>(names.find('\0'));
+    Notify(device, FUSE_NOTIFY_INVAL_ENTRY, fuse_notify_inval_entry_out{directory, length, kExpireOnlyFlag},
+           names.substr(0, length + 1));
+    names.remove_prefix(length + 1);
+  }
+}
+
 class AgentProcess {
  public:
   // Serves commands until the daemon is gone.
@@ -279,13 +290,11 @@ class AgentProcess {
                                                                                                  : -EFAULT;
             },
             MakeReplier(command));
-      case AgentCommand::Kind::kInvalidateEntry:
+      case AgentCommand::Kind::kExpireEntries:
         return lookups_.Push(
             /*key=*/0,
-            [parent = command.node, name = command.path] {
-              Notify(kAgentDeviceDescriptor, FUSE_NOTIFY_INVAL_ENTRY,
-                     fuse_notify_inval_entry_out{parent, static_cast<uint32_t>(name.size())},
-                     {name.c_str(), name.size() + 1});
+            [directory = command.node, names = command.path] {
+              ExpireEntries(kAgentDeviceDescriptor, directory, names);
               return 0;
             },
             MakeReplier(command));

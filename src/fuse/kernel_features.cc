@@ -7,16 +7,31 @@
 #include <cstring>
 
 namespace fairfs {
+namespace {
+
+struct InitRequest {
+  fuse_in_header header;
+  fuse_init_in init;
+};
+
+// The request of a kernel before 5.17 ends before `flags2`.
+InitRequest ParseInitRequest(std::string_view bytes) {
+  InitRequest request{};
+  std::memcpy(&request, bytes.data(), std::min(bytes.size(), sizeof(request)));
+  return request;
+}
+
+}  // namespace
+
+bool HasEntryExpiry(std::string_view init_request) {
+  constexpr uint32_t kExpireOnlyFlag2 = 1U << 3;  // FUSE_HAS_EXPIRE_ONLY.
+  return (ParseInitRequest(init_request).init.flags2 & kExpireOnlyFlag2) != 0;
+}
 
 std::vector<std::string> ListMissingKernelFeatures(std::string_view init_request,
                                                    bool has_page_limit_setting) {
   constexpr uint32_t kParallelWritesMinorVersion = 38;
-  struct {
-    fuse_in_header header;
-    fuse_init_in init;
-  } request{};
-  // The request of a kernel before 5.17 ends before `flags2`.
-  std::memcpy(&request, init_request.data(), std::min(init_request.size(), sizeof(request)));
+  const InitRequest request = ParseInitRequest(init_request);
   std::vector<std::string> features;
   if (request.init.minor < kParallelWritesMinorVersion) {
     features.push_back(

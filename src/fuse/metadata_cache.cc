@@ -87,6 +87,7 @@ void MetadataCache::Evict() {
     }
     leases_.Release({file, LeaseKind::kInode, inode.grant_number});
     Erase(file);
+    handle_release_(file);
   }
 }
 

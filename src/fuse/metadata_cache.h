@@ -69,6 +69,8 @@ class MetadataCache {
   // Drops the inode, for a notice or because a reply has shown that one is on its way.
   void Erase(FileId file);
   void Clear();
+  // `handler` runs when the cache gives up the lease of an inode, before the leader hears of that.
+  void SetReleaseHandler(std::function<void(FileId)> handler) { handle_release_ = std::move(handler); }
 
   // Takes `directory` out of the cache, so that no notice is needed for one change of an entry.
   DirectoryChange BeginChange(FileId directory);
@@ -100,6 +102,7 @@ class MetadataCache {
   Executor& executor_;
   ClientCore& client_;
   LeaseClient& leases_;
+  std::function<void(FileId)> handle_release_;
   absl::flat_hash_map<FileId, std::shared_ptr<CachedInode>> inodes_;
   std::list<FileId> use_order_;  // The least recently used is first.
   size_t byte_count_ = 0;

@@ -284,6 +284,7 @@ Result<void> RunMount(MountOptions options, std::unique_ptr<SavedMount> saved, T
   loop->Run();
 
   is_serving = false;
+  state.files.timeouts().RevokeAll();  // A process can still be in the detached mount.
   state.agent.StopServing();
   restarter.Cancel();
   // The connection lasts until the flush has ended, and no caller may wait for that.

@@ -30,7 +30,9 @@ void ReplyNode(const KernelRequest& request, NodeId node, const FileAttributes& 
 
 // Returns the directory that the kernel takes to be at `name` in this request, or zero.
 FileId FindKernelDirectory(const KernelRequest& request, const PathReference& name) {
-  return request.walk().FindDirectory(name).value_or(request.mount().directories.FindDirectory(name));
+  const FileId recorded = request.mount().directories.FindDirectory(name);
+  if (request.mount().files.timeouts().FindEntry(name) != FileId{}) return recorded;
+  return request.walk().FindDirectory(name).value_or(recorded);
 }
 
 // Sends a rename or a removal. If its expected directory has moved, the kernel must repeat the lookups.
@@ -200,8 +202,10 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
 
   void ReplyWithAlias(NodeId alias_bits) {
     const uint32_t thread_id = request_.GetThreadId();
-    const NodeId node =
-        request_.walk().FinishLookup(thread_id, name_, attributes_.inode | alias_bits, attributes_);
+    const NodeId node = request_.walk().FinishLookup(
+        thread_id, name_, attributes_.inode | alias_bits, attributes_,
+        alias_bits == 0 ? request_.mount().files.timeouts().FindRevokedName(FileId{attributes_.inode})
+                        : nullptr);
     if (node != attributes_.inode && attributes_.type == FileType::kDirectory)
       request_.mount().directories.RecordAlias(FileId{attributes_.inode});
     ReplyNode(request_, node, attributes_,
@@ -213,6 +217,7 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
   const KernelRequest request_;
   const PathReference name_;
   const bool is_in_alias_;
+  const std::shared_ptr<void> entry_pin_ = request_.mount().files.timeouts().PinEntries();
   FileAttributes attributes_;
   FileId detached_directory_;  // The directory that `name_` had before, or zero.
 };
@@ -238,6 +243,7 @@ void ReplyProbedFile(const KernelRequest& request, const char* name) {
 
 void LookUp(fuse_req_t raw_request, fuse_ino_t parent, const char* name) {
   const KernelRequest request(raw_request);
+  request.mount().files.timeouts().RecordRequest(request.GetThreadId());
   if (parent == kProbeDirectoryNode) return ReplyProbedFile(request, name);
   if (parent == FUSE_ROOT_ID && name == request.mount().files.probe_directory())
     return ReplyProbeDirectory(request);
@@ -313,8 +319,13 @@ void MakeSpecialNode(fuse_req_t request, fuse_ino_t parent, const char* name, mo
 // directly before that reply.
 std::function<void()> BeginLinkRemoval(const KernelRequest& request, const PathReference& name) {
   OpenFileTable& files = request.mount().files;
-  const FileId file{request.walk().FindLookupNode(name)};
-  const bool has_other_name = file != FileId{} && request.walk().HasFoundSeveralLinks();
+  FileId file = files.timeouts().FindEntry(name);
+  const std::shared_ptr<CachedInode> inode = request.mount().metadata.Find(file);
+  bool has_other_name = !inode || HasSeveralLinks(inode->attributes);
+  if (file == FileId{}) {
+    file = FileId{request.walk().FindLookupNode(name)};
+    has_other_name = file != FileId{} && request.walk().HasFoundSeveralLinks();
+  }
   return [&files, file,
           record_reply = has_other_name
                              ? request.mount().inode_locks.BeginLinkRemoval(file.value, request.GetThreadId())
@@ -327,6 +338,9 @@ std::function<void()> BeginLinkRemoval(const KernelRequest& request, const PathR
 void Remove(fuse_req_t raw_request, const PathReference& name, bool is_directory) {
   const KernelRequest request(raw_request);
   const DirectoryChange change = request.mount().files.BeginDirectoryChange(name.base);
+  // No notice will end the entry's timeout, and other clients see the removal before this kernel does.
+  if (KernelTimeouts& timeouts = request.mount().files.timeouts(); timeouts.FindEntry(name) != FileId{})
+    timeouts.Revoke(name.base);
   ChangeEntry(
       request,
       RemoveRequest{.path = name,
@@ -361,11 +375,14 @@ void Rename(fuse_req_t raw_request, fuse_ino_t parent, const char* name, fuse_in
   // The kernel moves its own entries.
   ChangeEntry(request, rename, [rename, record_removal](const KernelRequest& self, const EmptyReply&) {
     if (record_removal) record_removal();
+    KernelTimeouts& timeouts = self.mount().files.timeouts();
+    timeouts.RecordMove(rename.source, rename.destination);
     DirectoryTracker& directories = self.mount().directories;
     const FileId moved = directories.RecordName(rename.source, {});
     const FileId replaced = directories.RecordName(rename.destination, moved);
     directories.RelocateIfAliased(moved);
     if (rename.mode == RenameMode::kExchange) {
+      timeouts.RecordMove(rename.destination, rename.source);
       directories.RecordName(rename.source, replaced);
       directories.RelocateIfAliased(replaced);
     }

@@ -10,14 +10,6 @@
 namespace fairfs {
 namespace {
 
-// Long enough for the permission check or stat that follows a lookup, and for a burst of calls in one
-// directory.
-constexpr Duration kKernelTimeout = 10ms;
-constexpr Duration kMaxKernelLifetime =
-    3 * kKernelTimeout;  // The kernel counts in timer ticks of up to 10 ms.
-// Dropping a kernel entry needs the lock of its directory, so a change waits for the timeout instead. Only
-// the subdirectories of a directory that has not changed for this long get one, which makes such waits rare.
-constexpr Duration kMinStableTime = 5s;
 // The caller may hold the inode's lock, which the agent needs.
 constexpr Duration kPermissionTimeout = 1s;
 constexpr size_t kMaxCheckedThreadCount = 65536;
@@ -41,17 +33,14 @@ OpenFileTable::OpenFileTable(Executor& executor, ClientCore& client, KernelAgent
       context_{executor, client, control_, read_cache},
       metadata_(metadata) {
   read_cache.SetOpenPredicate([this](FileId file) { return files_.contains(file); });
+  metadata.SetReleaseHandler([this](FileId file) { timeouts_.Revoke(file); });
   executor.SchedulePeriodically(1s, [this] {
     unbounded_files_[1] = std::exchange(unbounded_files_[0], {});
-    cached_descendants_[1] = std::exchange(cached_descendants_[0], {});
     absl::erase_if(context_.size_accesses,
                    [oldest_time = context_.executor.GetTime() - kMaxReplyDelay](const auto& entry) {
                      return entry.second->last_reply_time() < oldest_time &&
                             entry.second->ForgetAppliedReplies() && entry.second.use_count() == 1;
                    });
-    std::erase_if(entry_replies_,
-                  [oldest_time = context_.executor.GetTime() - kMaxReplyDelay - kMaxKernelLifetime](
-                      const auto& entry) { return entry.second->last_reply_time() < oldest_time; });
   });
 }
 
@@ -70,6 +59,7 @@ void OpenFileTable::AddHandle(std::shared_ptr<MountHandle> handle, const FileAtt
   const FileId file = handle->id;
   handles_[handle->number = ++last_handle_number_] = handle;
   agent_.RecordOpener(handle->opener.first);
+  if (!reported_size) reported_size = timeouts_.FindSize(file);
   if (unbounded_files_[0].contains(file) || unbounded_files_[1].contains(file))
     reported_size = kUnboundedSize;
   std::shared_ptr<KernelFile>& kernel = files_[file].kernel;
@@ -77,7 +67,7 @@ void OpenFileTable::AddHandle(std::shared_ptr<MountHandle> handle, const FileAtt
     kernel = std::make_shared<KernelFile>(context_, attributes, reported_size);
     RecordPermissions(attributes);
     files_.at(file).permissions->is_applied = true;
-    InvalidateAttributes(agent_.device(), file.value);  // So that lseek asks.
+    timeouts_.Revoke(file);  // So that lseek asks.
   }
   if (handle->is_writable) context_.read_cache.Erase(file);
   kernel->AddHandle(std::move(handle), grant_number, std::move(done));
@@ -145,33 +135,27 @@ std::vector<std::shared_ptr<MountHandle>> OpenFileTable::ListHandles() const {
   return handles;
 }
 
-Duration OpenFileTable::GetAttributeTimeout(const FileAttributes& attributes) {
+Duration OpenFileTable::GrantAttributeTimeout(const FileAttributes& attributes,
+                                              std::span<const FileId> ancestors) {
   const FileId file{attributes.inode};
   const std::shared_ptr<CachedInode> inode = metadata_.Find(file);
-  const bool is_leased = inode && inode->attributes.is_size_exact && !files_.contains(file) &&
-                         Encode(inode->attributes) == Encode(attributes) &&
-                         context_.client.GetLeaseClient().GetRemainingTime() > kMaxKernelLifetime;
-  return is_leased ? kKernelTimeout : 0s;
+  if (!inode || !inode->attributes.is_size_exact || files_.contains(file) ||
+      Encode(inode->attributes) != Encode(attributes))
+    return 0s;
+  return timeouts_.GrantAttributes(attributes, ancestors,
+                                   context_.client.GetLeaseClient().GetRemainingTime());
 }
 
-void OpenFileTable::RecordDirectoryTimeout(FileId directory, std::span<const FileId> ancestors) {
-  for (const FileId ancestor : ancestors) cached_descendants_[0][ancestor].insert(directory);
-}
-
+// The kernel can sleep while it applies the size of an open file, and the reply would then count as applied.
 Duration OpenFileTable::GrantEntryTimeout(uint32_t thread_id, const PathReference& name,
                                           const FileAttributes& attributes) {
-  if (attributes.type != FileType::kDirectory) return 0s;
   const std::shared_ptr<CachedInode> directory = metadata_.Find(name.base);
-  if (!directory || context_.executor.GetWallTime() - directory->attributes.change_time < kMinStableTime ||
-      context_.client.GetLeaseClient().GetRemainingTime() <= kMaxKernelLifetime) {
-    return 0s;
-  }
+  if (!directory || files_.contains(FileId{attributes.inode})) return 0s;
   const auto entry = directory->names.find(name.path);
   if (entry == directory->names.end() || entry->second.value != attributes.inode) return 0s;
-  std::shared_ptr<ReplyTracker>& replies = entry_replies_[name.base];
-  if (!replies) replies = std::make_shared<ReplyTracker>(context_.executor);
-  replies->RecordReply(thread_id);
-  return kKernelTimeout;
+  return timeouts_.GrantEntry(thread_id, name, attributes,
+                              context_.executor.GetWallTime() - directory->attributes.change_time,
+                              context_.client.GetLeaseClient().GetRemainingTime());
 }
 
 void OpenFileTable::RecordPermissions(const FileAttributes& attributes) {
@@ -212,26 +196,8 @@ void OpenFileTable::ApplyPermissions(FileId file, Task done) {
 
 DirectoryChange OpenFileTable::BeginDirectoryChange(FileId directory) {
   DirectoryChange change = metadata_.BeginChange(directory);
-  // Only a notice waits for the kernel's entries.
-  if (!change.directory || entry_replies_.contains(directory)) return {};
-  InvalidateAttributes(agent_.device(), directory.value);
+  if (change.directory) InvalidateAttributes(agent_.device(), directory.value);
   return change;
-}
-
-void OpenFileTable::WaitForEntryTimeouts(FileId directory, Task done) {
-  const auto entry = entry_replies_.find(directory);
-  if (entry == entry_replies_.end()) return done();
-  const std::shared_ptr<ReplyTracker> replies = entry->second;
-  replies->WaitUntilApplied(
-      [this, directory, time = replies->last_reply_time(), done = std::move(done)]() mutable {
-        context_.executor.ScheduleAfter(
-            kMaxKernelLifetime, [this, directory, time, done = std::move(done)]() mutable {
-              const auto current = entry_replies_.find(directory);
-              if (current != entry_replies_.end() && current->second->last_reply_time() == time)
-                entry_replies_.erase(current);
-              done();
-            });
-      });
 }
 
 void OpenFileTable::EvictUnlessLinked(FileId file) {
@@ -286,19 +252,14 @@ void OpenFileTable::HandleNotice(const LeaseNotice& notice, NoticeCallback done)
     return kernel ? kernel->HandleNotice(notice, std::move(done)) : done(false);
   }
   metadata_.Erase(notice.file);
+  timeouts_.Revoke(notice.file);
   if (const std::optional<FilePermissions>& changed = notice.permissions) {
     RecordPermissions(
         {.inode = notice.file.value, .mode = changed->mode, .uid = changed->uid, .gid = changed->gid});
     return ApplyPermissions(notice.file, [done = std::move(done)]() mutable { done(false); });
   }
-  InvalidateAttributes(agent_.device(), notice.file.value);
-  for (auto& descendants : cached_descendants_) {
-    if (const auto node = descendants.extract(notice.file)) {
-      for (const FileId directory : node.mapped()) InvalidateAttributes(agent_.device(), directory.value);
-    }
-  }
   EvictUnlessLinked(notice.file);
-  WaitForEntryTimeouts(notice.file, [done = std::move(done)]() mutable { done(false); });
+  done(false);
 }
 
 void OpenFileTable::HandleRenewal(TimePoint expiry_time) {
@@ -310,12 +271,13 @@ void OpenFileTable::HandleExpiry(Task done) {
     context_.mapped_invalidation_time = context_.executor.GetTime();
   ++context_.running_expiry_count;
   metadata_.Clear();
+  timeouts_.RevokeAll();
   context_.read_cache.Clear();
   RunForEachFile(&KernelFile::HandleExpiry, [this, done = std::move(done)]() mutable {
     agent_.Send({.kind = AgentCommand::Kind::kExpire}, [this, done = std::move(done)](int64_t) mutable {
       --context_.running_expiry_count;
       RunForEachFile(&KernelFile::FinishExpiry, [this, done = std::move(done)]() mutable {
-        context_.executor.ScheduleAfter(kMaxKernelLifetime, std::move(done));
+        context_.executor.ScheduleAt(timeouts_.inherited_end_time(), std::move(done));
       });
     });
   });

@@ -101,11 +101,10 @@ class OpenFileTable final : public LeaseCache {
   void Save(SavedMount& saved) const;
   void Restore(const SavedMount& saved);
 
-  // Returns how long the kernel may keep `attributes`.
-  Duration GetAttributeTimeout(const FileAttributes& attributes);
-  // A notice for one of `ancestors` then ends the timeout of `directory`, whose next getattr verifies them.
-  void RecordDirectoryTimeout(FileId directory, std::span<const FileId> ancestors);
-  // As GetAttributeTimeout, for the entry `name` of `directory`, in a reply to the thread that must be sent
+  KernelTimeouts& timeouts() { return timeouts_; }
+  // Returns how long the kernel may keep `attributes`. A notice for one of `ancestors` also ends that.
+  Duration GrantAttributeTimeout(const FileAttributes& attributes, std::span<const FileId> ancestors);
+  // The same for the entry `name` of `directory`, in a reply to the thread that must be sent
   // in this task.
   Duration GrantEntryTimeout(uint32_t thread_id, const PathReference& name, const FileAttributes& attributes);
 
@@ -132,8 +131,6 @@ class OpenFileTable final : public LeaseCache {
   void HandleExpiry(Task done) override;
 
  private:
-  // Runs `done` once the kernel has no valid entry of the directory.
-  void WaitForEntryTimeouts(FileId directory, Task done);
   // Runs `step` for each open file, and `done` once all have ended.
   void RunForEachFile(void (KernelFile::*step)(Task), Task done);
   // A kept handle must not keep a removed file alive.
@@ -144,16 +141,14 @@ class OpenFileTable final : public LeaseCache {
   AgentKernelControl control_;
   KernelFileContext context_;
   MetadataCache& metadata_;
+  KernelTimeouts timeouts_{context_.executor, control_};
   std::map<FileId, MountFile> files_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<MountHandle>> handles_;  // By number.
   uint64_t last_handle_number_ = 0;
   absl::flat_hash_map<FileId, UnreportedError> unreported_errors_;  // Of closed handles.
   // Closed in this period or the previous one with an unbounded size, which the kernel may still have.
   std::array<absl::flat_hash_set<FileId>, 2> unbounded_files_;
-  // By ancestor, the directories whose attributes got a timeout in this period or the previous one.
-  std::array<absl::flat_hash_map<FileId, absl::flat_hash_set<FileId>>, 2> cached_descendants_;
-  std::map<FileId, std::shared_ptr<ReplyTracker>> entry_replies_;  // With timeouts, by directory.
-  absl::flat_hash_map<uint32_t, TimePoint> buffer_check_times_;    // By thread.
+  absl::flat_hash_map<uint32_t, TimePoint> buffer_check_times_;  // By thread.
   uint64_t unchecked_page_bytes_ = 0;
   size_t permission_refresh_count_ = 0;  // Of the agent's running commands.
 };

@@ -28,15 +28,18 @@ void PathWalk::RecordPermissionCheck() {
 }
 
 NodeId PathWalk::FinishLookup(uint32_t thread_id, const PathReference& name, NodeId node,
-                              const FileAttributes& attributes) {
+                              const FileAttributes& attributes, const PathReference* cached_name) {
+  // During a rename, the kernel cannot move a directory's entry to another parent, and repeats the call.
+  const auto may_need_alias = [&](const PathReference& other_name) {
+    return attributes.type != FileType::kDirectory || name.base == other_name.base;
+  };
   // The kernel looks a name up a second time if the first reply differs from its cached entry.
-  if (!IsSameName(name, last_name_)) {
-    // During a rename, the kernel cannot move a directory's entry to another parent, and repeats the call.
-    const bool may_need_alias = attributes.type != FileType::kDirectory || name.base == last_name_.base;
-    preceding_node_ = may_need_alias ? last_node_ : 0;
-  }
+  if (!IsSameName(name, last_name_)) preceding_node_ = may_need_alias(last_name_) ? last_node_ : 0;
   // No permission check separates the lookups of a rename's source and destination.
   if (std::exchange(has_permission_check_, false)) preceding_node_ = 0;
+  // A repeated walk uses no cached entry.
+  if (cached_name != nullptr && !is_retry_ && !IsSameName(name, *cached_name) && may_need_alias(*cached_name))
+    preceding_node_ = node;
   if (retried_create_name_ && IsSameName(name, *retried_create_name_)) retried_create_name_.reset();
   last_name_ = name;
   last_attributes_ = attributes;

@@ -11,6 +11,14 @@
 
 namespace fairfs {
 
+inline bool HasSeveralLinks(const FileAttributes& attributes) {
+  return attributes.type != FileType::kDirectory && attributes.link_count > 1;
+}
+
+inline bool IsExecutable(const FileAttributes& attributes) {
+  return (attributes.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
+}
+
 // One thread's consecutive lookups, and the requests that follow them.
 class PathWalk {
  public:
@@ -54,8 +62,9 @@ class PathWalk {
 
   // Returns the node id for the reply: `node`, or an alias if the preceding name had the same node id. The
   // kernel reports success for a rename between two names of one node, and sends no request.
+  // The kernel may have taken that name, `cached_name`, from its cache. It may be null.
   NodeId FinishLookup(uint32_t thread_id, const PathReference& name, NodeId node,
-                      const FileAttributes& attributes);
+                      const FileAttributes& attributes, const PathReference* cached_name);
   // Whether the last lookup that has found an inode was of `name`, and has returned an alias.
   bool HasAlias(const PathReference& name) const;
   // Returns the attributes of `node` if the current request directly follows its lookup.
@@ -65,9 +74,7 @@ class PathWalk {
   bool FollowsLinkLookups(NodeId node) const;
 
   // Returns false if the last lookup has found `node` without an execute permission.
-  bool MayBeExecutable(NodeId node) const {
-    return node != last_node_ || (last_attributes_.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
-  }
+  bool MayBeExecutable(NodeId node) const { return node != last_node_ || IsExecutable(last_attributes_); }
   // Returns the name of the last lookup if that found `node`, and otherwise null.
   const PathReference* FindLookupName(NodeId node) const {
     return node == last_node_ ? &last_name_ : nullptr;
@@ -76,9 +83,7 @@ class PathWalk {
   // Returns the node of the last lookup that has found an inode if that was of `name`, and otherwise zero.
   NodeId FindLookupNode(const PathReference& name) const;
   // Whether that inode had more than one name.
-  bool HasFoundSeveralLinks() const {
-    return last_attributes_.type != FileType::kDirectory && last_attributes_.link_count > 1;
-  }
+  bool HasFoundSeveralLinks() const { return HasSeveralLinks(last_attributes_); }
 
   // Returns the errno for a request whose inode has been deleted. ESTALE makes the kernel repeat the walk
   // once.

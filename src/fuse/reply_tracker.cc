@@ -12,6 +12,12 @@ constexpr size_t kMaxUncheckedReplyCount = 256;
 
 }  // namespace
 
+bool HasAppliedReply(uint32_t thread_id, std::optional<Duration>& first_cpu_time) {
+  const std::optional<Duration> cpu_time = ReadCpuTimeIfRunnable(thread_id);
+  if (!first_cpu_time) first_cpu_time = cpu_time;
+  return !cpu_time || *cpu_time - first_cpu_time.value_or(0s) > kMaxApplyCpuTime;
+}
+
 void ReplyTracker::RecordReply(uint32_t thread_id, std::function<void(Task)> wait_for_lock) {
   last_reply_time_ = executor_.GetTime();
   const bool is_locked = wait_for_lock != nullptr;
@@ -34,9 +40,7 @@ bool ReplyTracker::IsLockedReplyApplied(uint32_t thread_id, Reply& reply) const 
   if (*reply.has_released_lock) return true;
   // A thread in another PID namespace has no readable state.
   if (thread_id == 0) return executor_.GetTime() - reply.time > kMaxReplyDelay;
-  const std::optional<Duration> cpu_time = ReadCpuTimeIfRunnable(thread_id);
-  if (!reply.cpu_time) reply.cpu_time = cpu_time;
-  return !cpu_time || *cpu_time - reply.cpu_time.value_or(0s) > kMaxApplyCpuTime;
+  return HasAppliedReply(thread_id, reply.cpu_time);
 }
 
 bool ReplyTracker::ForgetAppliedReplies() {

@@ -14,6 +14,10 @@ namespace fairfs {
 // A thread is assumed to have run within this time.
 inline constexpr Duration kMaxReplyDelay = 1500ms;
 
+// Returns whether the thread has blocked or has run for long enough since its reply. `first_cpu_time` must be
+// empty at the first call for that reply.
+bool HasAppliedReply(uint32_t thread_id, std::optional<Duration>& first_cpu_time);
+
 class ReplyTracker : public std::enable_shared_from_this<ReplyTracker> {
  public:
   // A thread in an uninterruptible wait that may be writing `written_inode` does not delay WaitUntilApplied

@@ -42,6 +42,7 @@ void OpenFileTable::Save(SavedMount& saved) const {
 }
 
 void OpenFileTable::Restore(const SavedMount& saved) {
+  timeouts_.InheritTimeouts();
   control_.set_probe_directory(saved.probe_directory);
   last_handle_number_ = saved.last_handle_number;
   for (const UnreportedError& error : saved.unreported_errors) unreported_errors_.emplace(error.file, error);
