@@ -17,6 +17,7 @@ constexpr Duration kPossibleLinkTimeout = 5s;
 void SendAttributes(const KernelRequest& request, const FileAttributes& attributes, Duration timeout = 0s) {
   request.mount().directories.RecordAttributes(attributes);
   request.mount().files.RecordPermissions(attributes);
+  request.mount().files.sizes().RecordAttributes(attributes.inode, attributes);
   struct stat converted = BuildEntry(0, attributes).attr;
   // Programs size their buffers by this. A large one suits writes, and would inflate small random reads.
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{attributes.inode});
@@ -96,7 +97,6 @@ void ReplyAttributes(const KernelRequest& request, NodeId node, bool is_seek,
   if (attributes.type == FileType::kDirectory) request.walk().RecordPermissionCheck();
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{node});
   if (!kernel) {
-    request.walk().RecordReportedSize(node, attributes.size);
     const auto ancestors = attributes.type == FileType::kDirectory
                                ? request.mount().directories.ListVerifiedAncestors(attributes)
                                : std::vector<FileId>();
@@ -105,9 +105,6 @@ void ReplyAttributes(const KernelRequest& request, NodeId node, bool is_seek,
         request, attributes,
         may_cache ? request.mount().files.GrantAttributeTimeout(attributes, *ancestors) : 0s);
   }
-  // The file may be closed before this thread's open arrives.
-  const bool is_applied = kernel->IsExact() && kernel->size() == attributes.size;
-  request.walk().RecordReportedSize(is_applied ? node : 0, attributes.size);
   ReplyOpenFileAttributes(request, kernel, is_seek, attributes, /*attempt_number=*/1);
 }
 

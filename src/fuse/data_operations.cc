@@ -98,7 +98,7 @@ void RecordWrite(MountState& mount, const std::shared_ptr<MountHandle>& handle) 
 // Returns the handle through which the thread has most probably mapped the file, or null. A handle that has
 // lost a lock refuses writes, so it comes after the others of the same rank.
 std::shared_ptr<MountHandle> FindMappingHandle(const KernelFile& kernel, uint32_t thread_id) {
-  const uint32_t process_id = ReadProcessStatus(thread_id).process_id;
+  const uint32_t process_id = ReadProcessId(thread_id);
   const auto get_rank = [process_id](const MountHandle& handle) {
     return std::tuple(!handle.is_released, handle.opener_process_id == process_id,
                       handle.file->AreLocksCurrent());

@@ -31,12 +31,13 @@ void CloseHandle(MountState& mount, const MountHandle& handle) {
   mount.files.RemoveHandle(handle);
 }
 
-// If the caller has gone, the kernel refuses the reply and will never release the handle.
+// If the caller has gone, the kernel refuses the reply and will never release the handle. That returns false.
 template <typename Reply>
-void SendOpenReply(const KernelRequest& request, const MountHandle& handle, const Reply& reply) {
+bool SendOpenReply(const KernelRequest& request, const MountHandle& handle, const Reply& reply) {
   MountState& mount = request.mount();
-  if (fuse_reply_buf(request.get(), reinterpret_cast<const char*>(&reply), sizeof(reply)) != 0)
-    CloseHandle(mount, handle);
+  if (fuse_reply_buf(request.get(), reinterpret_cast<const char*>(&reply), sizeof(reply)) == 0) return true;
+  CloseHandle(mount, handle);
+  return false;
 }
 
 OpenRequest BuildOpenRequest(const KernelRequest& request, PathReference path, int flags,
@@ -75,7 +76,7 @@ std::shared_ptr<MountHandle> BuildHandle(const KernelRequest& request, std::shar
   handle->file = std::move(file);
   handle->is_readable = (flags & O_ACCMODE) != O_WRONLY;
   handle->is_writable = (flags & O_ACCMODE) != O_RDONLY;
-  if (handle->is_writable) handle->opener_process_id = ReadProcessStatus(request.GetThreadId()).process_id;
+  if (handle->is_writable) handle->opener_process_id = ReadProcessId(request.GetThreadId());
   handle->is_appending = handle->is_writable && (flags & O_APPEND) != 0;
   handle->is_executing = (flags & kExecutionFlag) != 0;
   // The kernel's generic path advances io_uring's offset, but runs the writes of a file one at a time.
@@ -111,7 +112,7 @@ void OpenHandle(const KernelRequest& request, OpenRequest open, int flags, const
     if (handle->is_writable && !is_batch_job) handle->opener_program = IdentifyProgram(self.GetThreadId());
     handle->has_write_behind = write_behind_bytes != 0;
     if (handle->has_write_behind)
-      handle->inspected_writers.insert(IdentifyProgram(ReadProcessStatus(self.GetThreadId()).process_id));
+      handle->inspected_writers.insert(IdentifyProgram(ReadProcessId(self.GetThreadId())));
     on_success(self, handle);
   };
   // If another client has made a symlink or special file of that name, the kernel must repeat its lookup.
@@ -160,11 +161,12 @@ void RepeatExecutionCheck(const KernelRequest& request, const std::shared_ptr<Mo
 
 void ReplyOpened(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle,
                  const FileAttributes& attributes, uint64_t grant_number) {
-  request.mount().files.AddHandle(
-      handle, attributes, grant_number, request.walk().TakeReportedSize(handle->id.value), [request, handle] {
-        RepeatExecutionCheck(request, handle,
-                             [request, handle] { SendOpenReply(request, *handle, BuildOpenReply(*handle)); });
-      });
+  request.mount().files.AddHandle(handle, attributes, grant_number,
+                                  request.mount().files.sizes().Find(handle->id.value), [request, handle] {
+                                    RepeatExecutionCheck(request, handle, [request, handle] {
+                                      SendOpenReply(request, *handle, BuildOpenReply(*handle));
+                                    });
+                                  });
 }
 
 void OpenExisting(const KernelRequest& request, FileId file, int flags, const ProcessSettings& settings) {
@@ -194,10 +196,11 @@ void OpenExisting(const KernelRequest& request, FileId file, int flags, const Pr
 template <typename OnSuccess>
 void InspectCaller(const KernelRequest& request, OnSuccess on_success) {
   const auto is_cancelled = [token = request.options().cancellation] { return token->IsCancelled(); };
-  request.mount().inspector.Inspect(request.GetThreadId(), is_cancelled,
-                                    [request, is_cancelled, on_success](const ProcessSettings& settings) {
-                                      is_cancelled() ? request.ReplyError(EINTR) : on_success(settings);
-                                    });
+  request.mount().inspector.InspectProgram(
+      request.GetThreadId(), is_cancelled,
+      [request, is_cancelled, on_success](const ProcessSettings& settings) {
+        is_cancelled() ? request.ReplyError(EINTR) : on_success(settings);
+      });
 }
 
 // Replies ETXTBSY if another client has the file open for writing, and otherwise runs `done`.
@@ -224,7 +227,7 @@ void ReplyCreated(const KernelRequest& request, const std::shared_ptr<MountHandl
   OpenFileTable& files = request.mount().files;
   FileAttributes attributes = handle->file->GetAttributes();
   files.AddHandle(handle, attributes, handle->file->GetContentsGrantNumber(),
-                  is_empty ? std::optional(uint64_t{0}) : std::nullopt, /*done=*/nullptr);
+                  {is_empty ? std::optional(uint64_t{0}) : std::nullopt}, /*done=*/nullptr);
   KernelFile& kernel = *files.FindKernelFile(handle->id);
   if (is_empty) kernel.RecordTruncation(0);
   if (is_empty) request.walk().FinishCreate(attributes);
@@ -243,7 +246,7 @@ void ReplyCreated(const KernelRequest& request, const std::shared_ptr<MountHandl
                       .uid = attributes.uid,
                       .gid = attributes.gid,
                       .blksize = kMinStripeUnit};
-  SendOpenReply(request, *handle, reply);
+  if (SendOpenReply(request, *handle, reply)) files.sizes().RecordEntryReply(attributes.inode, attributes);
 }
 
 void Create(fuse_req_t raw_request, fuse_ino_t parent, const char* name, mode_t mode, fuse_file_info* info) {
@@ -419,7 +422,7 @@ void ApplyWriterSettings(const KernelRequest& request, const std::shared_ptr<Mou
   if (!handle->has_write_behind) return done();
   const std::string thread_key = IdentifyProgram(request.GetThreadId());
   if (handle->inspected_writers.contains(thread_key)) return done();
-  const std::string process_key = IdentifyProgram(ReadProcessStatus(request.GetThreadId()).process_id);
+  const std::string process_key = IdentifyProgram(ReadProcessId(request.GetThreadId()));
   const auto record_writer = [handle, thread_key, process_key] {
     if (handle->inspected_writers.size() >= kMaxInspectedWriterCount) handle->inspected_writers.clear();
     handle->inspected_writers.insert({thread_key, process_key});

@@ -93,7 +93,7 @@ void KernelAgent::HandleUnmount(bool is_reachable) {
 
 void KernelAgent::RecordOpener(uint32_t thread_id) {
   if (has_released_mount_)
-    Send({.kind = AgentCommand::Kind::kRecordOpener, .node = ReadProcessStatus(thread_id).process_id});
+    Send({.kind = AgentCommand::Kind::kRecordOpener, .node = ReadProcessId(thread_id)});
 }
 
 void KernelAgent::ReceiveReplies() {

@@ -19,14 +19,16 @@ constexpr Duration kOptionalRefreshTimeout = 1500ms;
 }  // namespace
 
 KernelFile::KernelFile(KernelFileContext& context, const FileAttributes& attributes,
-                       std::optional<uint64_t> kernel_size)
+                       const ReportedSize& reported)
     : context_(context),
       leases_(context.client.GetLeaseClient()),
       file_{attributes.inode},
       attributes_(attributes),
       size_(context, *this, file_,
-            kernel_size == kUnboundedSize ? SizeState::kUnbounded : SizeState::kUnchecked, attributes.size),
-      is_size_known_(kernel_size == attributes.size) {}
+            reported.last_exact_size == kUnboundedSize ? SizeState::kUnbounded : SizeState::kUnchecked,
+            attributes.size),
+      is_size_known_(reported.last_exact_size == attributes.size),
+      is_size_applied_(reported.only_size == attributes.size) {}
 
 bool KernelFile::HasHandle(bool (*predicate)(const MountHandle&)) const {
   return std::ranges::any_of(handles_, [&](const auto& handle) { return predicate(*handle); });
@@ -52,7 +54,8 @@ void KernelFile::AddHandle(std::shared_ptr<MountHandle> handle, uint64_t grant_n
   UpdateWatch();
   const bool is_first = handles_.size() == 1;
   // The kernel ignores the size in a lookup's reply if the inode has changed since the request.
-  if (std::exchange(is_size_known_, false) && grant_number != 0) size_.SetExact(size(), /*is_applied=*/!done);
+  if (std::exchange(is_size_known_, false) && grant_number != 0)
+    size_.SetExact(size(), /*is_applied=*/!done || is_size_applied_);
   const bool is_exact = size_.state() == SizeState::kExact;
   // The reply to a create cannot wait for a lease, also if an appender has the file open.
   if (IsUnbounded() ? is_first : !done && !is_exact && NeedsSize()) size_.SetUnbounded();

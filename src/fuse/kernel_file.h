@@ -8,6 +8,7 @@
 #include "fuse/contents_policy.h"
 #include "fuse/page_lease.h"
 #include "fuse/page_reader.h"
+#include "fuse/reported_sizes.h"
 
 namespace fairfs {
 
@@ -15,9 +16,8 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
                          private KernelSize::Observer,
                          private PageReader::Observer {
  public:
-  // `kernel_size` is the size that the kernel is known to have, or kUnboundedSize if it may have that.
-  KernelFile(KernelFileContext& context, const FileAttributes& attributes,
-             std::optional<uint64_t> kernel_size);
+  // The last size of `reported` is kUnboundedSize if the kernel may have that.
+  KernelFile(KernelFileContext& context, const FileAttributes& attributes, const ReportedSize& reported);
 
   const std::vector<std::shared_ptr<MountHandle>>& handles() const { return handles_; }
   size_t CountWritableHandles() const;
@@ -53,6 +53,11 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   // Asks the leader whether IsShared still holds.
   void CheckOtherWriters(Task done);
   uint64_t size() const { return size_.size(); }
+  // Returns `size` if the kernel has it, and nothing that is running will change it.
+  std::optional<uint64_t> FindAppliedSize() const {
+    return IsSizeFinal() && size_.IsApplied() && !is_busy_ && !HasRunningProbe() ? std::optional(size())
+                                                                                 : std::nullopt;
+  }
   uint64_t grant_number() const { return grant_number_; }
   const FileAttributes& attributes() const { return attributes_; }
   bool HasRunningProbe() const { return size_.HasRunningProbe(); }
@@ -235,7 +240,9 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   ContentsPolicy policy_;
   PageLease page_lease_;
 
-  bool is_size_known_ = false;  // For the first handle.
+  // For the first handle.
+  bool is_size_known_ = false;
+  bool is_size_applied_ = false;
   uint64_t grant_number_ = 0;
   uint64_t lease_generation_ = 1;  // Increases whenever the lease ends.
   bool is_shared_ = false;

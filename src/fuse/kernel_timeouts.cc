@@ -39,20 +39,12 @@ void KernelTimeouts::BeginPeriod() {
   previous_period_ = std::exchange(period_, std::make_shared<TimePoint>(executor_.GetTime()));
 }
 
-Duration KernelTimeouts::GrantAttributes(const FileAttributes& attributes, std::span<const FileId> ancestors,
+Duration KernelTimeouts::GrantAttributes(FileId file, std::span<const FileId> ancestors,
                                          Duration lease_time) {
   if (lease_time < kMinLeaseTime) return 0s;
-  const FileId file{attributes.inode};
-  periods_[0].sizes[file] = attributes.size;
+  periods_[0].files.insert(file);
   for (const FileId ancestor : ancestors) periods_[0].descendants[ancestor].insert(file);
   return kMaxTimeout;
-}
-
-std::optional<uint64_t> KernelTimeouts::FindSize(FileId file) const {
-  for (const Period& period : periods_) {
-    if (const auto size = period.sizes.find(file); size != period.sizes.end()) return size->second;
-  }
-  return std::nullopt;
 }
 
 Duration KernelTimeouts::GrantEntry(uint32_t thread_id, const PathReference& name,
@@ -98,7 +90,7 @@ void KernelTimeouts::CollectReplies(Directory& directory, bool checks_threads) {
 void KernelTimeouts::Revoke(FileId file) {
   control_.DiscardAttributeReplies(file);
   for (Period& period : periods_) {
-    period.sizes.erase(file);
+    period.files.erase(file);
     // The next getattr of each verifies its ancestors.
     if (const auto descendants = period.descendants.extract(file)) {
       for (const FileId directory : descendants.mapped()) control_.DiscardAttributeReplies(directory);
@@ -112,9 +104,7 @@ void KernelTimeouts::Revoke(FileId file) {
 void KernelTimeouts::RevokeAll() {
   std::vector<FileId> files;
   for (const auto& [id, directory] : directories_) files.push_back(id);
-  for (const Period& period : periods_) {
-    for (const auto& [file, size] : period.sizes) files.push_back(file);
-  }
+  for (const Period& period : periods_) std::ranges::copy(period.files, std::back_inserter(files));
   std::ranges::sort(files);
   files.erase(std::unique(files.begin(), files.end()), files.end());
   for (const FileId file : files) Revoke(file);

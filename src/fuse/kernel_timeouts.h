@@ -42,10 +42,7 @@ class KernelTimeouts {
   KernelTimeouts(Executor& executor, TimeoutControl& control);
 
   // Returns the timeout for a getattr reply. A Revoke of one of `ancestors` also ends it.
-  Duration GrantAttributes(const FileAttributes& attributes, std::span<const FileId> ancestors,
-                           Duration lease_time);
-  // Returns the size in such a reply, if the kernel may still use it.
-  std::optional<uint64_t> FindSize(FileId file) const;
+  Duration GrantAttributes(FileId file, std::span<const FileId> ancestors, Duration lease_time);
   // Returns the timeout for a lookup reply, which must be sent in this task. `age` is the time since the last
   // change of the directory.
   Duration GrantEntry(uint32_t thread_id, const PathReference& name, const FileAttributes& attributes,
@@ -91,7 +88,7 @@ class KernelTimeouts {
   };
 
   struct Period {
-    absl::flat_hash_map<FileId, uint64_t> sizes;
+    absl::flat_hash_set<FileId> files;
     absl::flat_hash_map<FileId, absl::flat_hash_set<FileId>> descendants;  // By ancestor.
   };
 

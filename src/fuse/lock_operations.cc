@@ -339,7 +339,7 @@ LockFilter SelectLocksOfThread(uint32_t thread_id, std::optional<uint64_t> owner
     if (lock.kind == LockKind::kRange && lock.owner == owner) return true;
     // The process id is 0 for any process in another pid namespace.
     if (lock.pid == 0 && (owner || lock.kind != LockKind::kRange)) return false;
-    if (!process_id) process_id = ReadProcessStatus(thread_id).process_id;
+    if (!process_id) process_id = ReadProcessId(thread_id);
     return lock.pid == *process_id;
   };
 }
@@ -434,7 +434,7 @@ void AddLockOperations(fuse_lowlevel_ops& operations) {
     const FileLock lock{.kind = LockKind::kFlock,
                         .mode = (operation & LOCK_UN) != 0 ? LockMode::kUnlocked : held_mode,
                         .owner = info->lock_owner,
-                        .pid = ReadProcessStatus(fuse_req_ctx(request)->pid).process_id};
+                        .pid = ReadProcessId(fuse_req_ctx(request)->pid)};
     SetLock(request, info, lock, (operation & LOCK_NB) == 0);
   };
 }

@@ -17,15 +17,18 @@ constexpr Duration kPathInspectionTimeout = 1s;
 void ReplyNode(const KernelRequest& request, NodeId node, const FileAttributes& attributes,
                Duration entry_timeout = 0s, bool is_new_entry = false) {
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{node});
-  fuse_entry_param entry =
-      BuildEntry(node, kernel ? kernel->AdjustAttributes(request.GetThreadId(), attributes) : attributes);
+  const FileAttributes sent =
+      kernel ? kernel->AdjustAttributes(request.GetThreadId(), attributes) : attributes;
+  fuse_entry_param entry = BuildEntry(node, sent);
   entry.entry_timeout = ConvertToSeconds(entry_timeout);
   if (attributes.link_count != 0 && request.mount().inode_locks.MayDecrementLinkCount(attributes.inode))
     ++entry.attr.st_nlink;
   if (is_new_entry && attributes.type == FileType::kRegular)
     request.mount().files.RecordSizeReply(FileId{node}, request.GetThreadId());
   request.mount().files.RecordPermissions(attributes);
-  if (fuse_reply_entry(request.get(), &entry) == 0) request.mount().directories.RecordEntryReply(attributes);
+  if (fuse_reply_entry(request.get(), &entry) != 0) return;
+  request.mount().directories.RecordEntryReply(attributes);
+  request.mount().files.sizes().RecordEntryReply(node, sent);
 }
 
 // Returns the directory that the kernel takes to be at `name` in this request, or zero.
@@ -439,8 +442,9 @@ void AddNamespaceOperations(fuse_lowlevel_ops& operations) {
   };
   operations.readlink = ReadLink;
   operations.forget = [](fuse_req_t request, fuse_ino_t node, uint64_t reference_count) {
-    static_cast<MountState*>(fuse_req_userdata(request))
-        ->directories.Forget(GetFileId(node), reference_count);
+    MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
+    mount.directories.Forget(GetFileId(node), reference_count);
+    mount.files.sizes().Forget(node, reference_count);
     fuse_reply_none(request);
   };
 }

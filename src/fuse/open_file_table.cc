@@ -55,13 +55,12 @@ std::shared_ptr<KernelFile> OpenFileTable::FindKernelFile(FileId file) {
 }
 
 void OpenFileTable::AddHandle(std::shared_ptr<MountHandle> handle, const FileAttributes& attributes,
-                              uint64_t grant_number, std::optional<uint64_t> reported_size, Task done) {
+                              uint64_t grant_number, ReportedSize reported_size, Task done) {
   const FileId file = handle->id;
   handles_[handle->number = ++last_handle_number_] = handle;
   agent_.RecordOpener(handle->opener.first);
-  if (!reported_size) reported_size = timeouts_.FindSize(file);
   if (unbounded_files_[0].contains(file) || unbounded_files_[1].contains(file))
-    reported_size = kUnboundedSize;
+    reported_size = {kUnboundedSize};
   std::shared_ptr<KernelFile>& kernel = files_[file].kernel;
   if (!kernel) {
     kernel = std::make_shared<KernelFile>(context_, attributes, reported_size);
@@ -87,8 +86,10 @@ void OpenFileTable::RemoveHandle(const MountHandle& handle) {
   }
   const auto entry = files_.find(handle.id);
   KernelFile& kernel = *entry->second.kernel;
+  const std::optional<uint64_t> applied_size = kernel.FindAppliedSize();
   kernel.RemoveHandle(handle);
   if (!kernel.handles().empty()) return;
+  sizes_.RecordClose(entry->first.value, applied_size);
   if (kernel.IsUnbounded()) unbounded_files_[0].insert(entry->first);
   files_.erase(entry);
 }
@@ -142,8 +143,7 @@ Duration OpenFileTable::GrantAttributeTimeout(const FileAttributes& attributes,
   if (!inode || !inode->attributes.is_size_exact || files_.contains(file) ||
       Encode(inode->attributes) != Encode(attributes))
     return 0s;
-  return timeouts_.GrantAttributes(attributes, ancestors,
-                                   context_.client.GetLeaseClient().GetRemainingTime());
+  return timeouts_.GrantAttributes(file, ancestors, context_.client.GetLeaseClient().GetRemainingTime());
 }
 
 // The kernel can sleep while it applies the size of an open file, and the reply would then count as applied.

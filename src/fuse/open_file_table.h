@@ -83,9 +83,10 @@ class OpenFileTable final : public LeaseCache {
   // Whether the kernel may have a page of a writable mapping.
   bool HasMappedPages() const;
 
-  // `reported_size` was in the reply that preceded the open. The open may be answered once `done` has run.
+  ReportedSizeTable& sizes() { return sizes_; }
+  // `reported_size` matters only for the first handle. The open may be answered once `done` has run.
   void AddHandle(std::shared_ptr<MountHandle> handle, const FileAttributes& attributes, uint64_t grant_number,
-                 std::optional<uint64_t> reported_size, Task done);
+                 ReportedSize reported_size, Task done);
   void RemoveHandle(const MountHandle& handle);
   MountHandle& GetHandle(uint64_t number) const { return *handles_.at(number); }
   std::vector<std::shared_ptr<MountHandle>> ListHandles() const;
@@ -142,6 +143,7 @@ class OpenFileTable final : public LeaseCache {
   KernelFileContext context_;
   MetadataCache& metadata_;
   KernelTimeouts timeouts_{context_.executor, control_};
+  ReportedSizeTable sizes_;
   std::map<FileId, MountFile> files_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<MountHandle>> handles_;  // By number.
   uint64_t last_handle_number_ = 0;

@@ -96,11 +96,6 @@ std::optional<FileAttributes> PathWalk::TakeCreatedAttributes(NodeId node) {
   return created->second;
 }
 
-std::optional<uint64_t> PathWalk::TakeReportedSize(NodeId node) {
-  const auto [reported_node, size] = std::exchange(reported_size_, {});
-  return reported_node == node ? std::optional(size) : std::nullopt;
-}
-
 int PathWalk::HandleStaleInode() {
   // Directories and special files cannot be pinned.
   if (is_retry_ && lookup_count_ != 0 && request_count_ <= 1) return ENOENT;

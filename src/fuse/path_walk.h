@@ -40,9 +40,6 @@ class PathWalk {
   void FinishCreate(const FileAttributes& attributes);
   std::optional<FileAttributes> TakeCreatedAttributes(NodeId node);
 
-  // The lookup or the permission check of an open gives the kernel the size of the file.
-  void RecordReportedSize(NodeId node, uint64_t size) { reported_size_ = {node, size}; }
-  std::optional<uint64_t> TakeReportedSize(NodeId node);
   // A directory that the last lookup has detached, or whose entry it may have failed to move. The kernel then
   // repeats that lookup or the whole walk.
   void RecordMovedDirectory(FileId directory, bool is_detached) {
@@ -116,7 +113,6 @@ class PathWalk {
   bool is_retry_ = false;
   bool is_capability_check_ = false;
   bool follows_capability_check_ = false;
-  std::pair<NodeId, uint64_t> reported_size_;
   FileId moved_directory_;
   bool is_moved_directory_detached_ = false;
   FileId relocated_directory_;

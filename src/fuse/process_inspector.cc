@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/aio_abi.h>
 #include <linux/io_uring.h>
+#include <sys/personality.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
@@ -52,6 +53,22 @@ ProcessSettings ReadSettings(uint32_t thread_id) {
   if (environment.empty() && !ReadSmallFile(fmt::format("/proc/{}/environ", thread_id), /*max_size=*/0))
     settings.write_behind_bytes = uint64_t{0};
   return settings;
+}
+
+// The auxiliary vector has addresses that each exec chooses anew if HasRandomAddresses. Unlike the
+// environment, it is readable without the memory map. Returns an empty string without permission.
+std::string IdentifyExecution(uint32_t thread_id) {
+  const std::string thread = std::to_string(thread_id);
+  const std::string auxiliary_vector = ReadProcessFile(thread, "auxv");
+  return auxiliary_vector.empty() ? "" : auxiliary_vector + ReadProcessFile(thread, "cgroup");
+}
+
+bool HasRandomAddresses(uint32_t thread_id) {
+  uint32_t level = 0;
+  std::istringstream(ReadProcessFile("sys/kernel", "randomize_va_space")) >> level;
+  uint32_t personality = 0;
+  std::istringstream text(ReadProcessFile(std::to_string(thread_id), "personality"));
+  return level != 0 && text >> std::hex >> personality && (personality & ADDR_NO_RANDOMIZE) == 0;
 }
 
 struct SystemCall {
@@ -465,6 +482,10 @@ ProcessStatus ReadProcessStatus(uint32_t thread_id) {
   return status;
 }
 
+uint32_t ReadProcessId(uint32_t thread_id) {
+  return IsThreadOfProcess(thread_id, thread_id) ? thread_id : ReadProcessStatus(thread_id).process_id;
+}
+
 std::string IdentifyProgram(uint32_t thread_id) {
   const FileDescriptor file(open(fmt::format("/proc/{}/comm", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
   struct stat status {};
@@ -676,7 +697,10 @@ bool MayHaveSharedMapping(uint32_t process_id, dev_t device_number, uint64_t ino
 
 ProcessInspector::ProcessInspector(EventLoop& loop) : loop_(loop), readers_(kMaxReaderCount) {
   readers_.Post([] {});  // A pool without any thread could run a later task on the loop.
-  loop_.SchedulePeriodically(kJobCacheTime, [this] { older_jobs_ = std::exchange(recent_jobs_, {}); });
+  loop_.SchedulePeriodically(kJobCacheTime, [this] {
+    older_jobs_ = std::exchange(recent_jobs_, {});
+    programs_.clear();
+  });
 }
 
 // Each thread's directory gets a new inode number. Unlike the start time in its stat file, that is readable
@@ -691,10 +715,27 @@ void ProcessInspector::Inspect(uint32_t thread_id, std::function<bool()> should_
   const auto inspection = std::make_shared<Inspection>(
       Inspection{thread_id, std::move(should_give_up), std::move(done), std::move(read_memory)});
   if (inspection->should_give_up) PollInspection(inspection);
-  const uint32_t process_id = ReadProcessStatus(thread_id).process_id;
+  const uint32_t process_id = ReadProcessId(thread_id);
   std::deque<std::shared_ptr<Inspection>>& queue = inspections_[process_id];
   queue.push_back(inspection);
   if (queue.size() == 1) ReadNextEnvironment(process_id);
+}
+
+void ProcessInspector::InspectProgram(uint32_t thread_id, std::function<bool()> should_give_up,
+                                      SettingsCallback done) {
+  std::string execution = IdentifyExecution(thread_id);
+  if (const auto known = programs_.find(execution); known != programs_.end()) {
+    recent_jobs_[IdentifyThread(thread_id)] = known->second.job;
+    return done(known->second);
+  }
+  Inspect(
+      thread_id, should_give_up,
+      [=, this, execution = std::move(execution), done = std::move(done)](ProcessSettings settings) mutable {
+        if (!execution.empty() && !should_give_up() && HasRandomAddresses(thread_id) &&
+            execution == IdentifyExecution(thread_id))
+          programs_.try_emplace(std::move(execution), settings);
+        done(std::move(settings));
+      });
 }
 
 void ProcessInspector::ReadNextEnvironment(uint32_t process_id) {

@@ -24,6 +24,8 @@ struct ProcessStatus {
 
 // Does not block on the process.
 ProcessStatus ReadProcessStatus(uint32_t thread_id);
+// Returns ProcessStatus::process_id, which for a main thread is much faster.
+uint32_t ReadProcessId(uint32_t thread_id);
 // Returns a key that differs for a later thread with that id, and after the exec of a program with another
 // name. Does not block on the process, as the files that identify an exec exactly would. Empty if it is gone.
 std::string IdentifyProgram(uint32_t thread_id);
@@ -164,6 +166,9 @@ class ProcessInspector {
   // counts as unreadable. `read_memory` is optional, and runs first on the thread that reads the environment.
   void Inspect(uint32_t thread_id, std::function<bool()> should_give_up, SettingsCallback done,
                std::function<void()> read_memory = nullptr);
+  // As Inspect, but invokes `done` at once if the settings of this execution of a program are known. The
+  // thread must be waiting for a reply.
+  void InspectProgram(uint32_t thread_id, std::function<bool()> should_give_up, SettingsCallback done);
   // Returns the job that a recent Inspect found for the thread, or "". Starts one if none is recent, so that
   // a process that opens no file is charged for its later requests.
   std::string GetRecentJob(uint32_t thread_id);
@@ -189,6 +194,7 @@ class ProcessInspector {
   // The second generation is discarded periodically, which bounds memory.
   absl::flat_hash_map<ThreadKey, std::string> recent_jobs_;
   absl::flat_hash_map<ThreadKey, std::string> older_jobs_;
+  absl::flat_hash_map<std::string, ProcessSettings> programs_;  // By IdentifyExecution.
   ThreadPool readers_;
 };
 

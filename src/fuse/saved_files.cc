@@ -43,6 +43,7 @@ void OpenFileTable::Save(SavedMount& saved) const {
 
 void OpenFileTable::Restore(const SavedMount& saved) {
   timeouts_.InheritTimeouts();
+  sizes_.InheritInodes();
   control_.set_probe_directory(saved.probe_directory);
   last_handle_number_ = saved.last_handle_number;
   for (const UnreportedError& error : saved.unreported_errors) unreported_errors_.emplace(error.file, error);
@@ -76,7 +77,7 @@ void OpenFileTable::Restore(const SavedMount& saved) {
         if (!descriptor.has_saved_locks) handle->file->RecoverLocks(owner.kind, owner.owner);
       }
     }
-    file.kernel = std::make_shared<KernelFile>(context_, saved_file.attributes, /*kernel_size=*/std::nullopt);
+    file.kernel = std::make_shared<KernelFile>(context_, saved_file.attributes, ReportedSize());
     file.kernel->Restore(saved_file, std::move(handles));
   }
   // A held read may have a buffer whose pages were dropped before the restart.

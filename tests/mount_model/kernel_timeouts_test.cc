@@ -169,7 +169,7 @@ class TimeoutModel final : private TimeoutControl {
     if (GetTime() < directory.attribute_end_time) return done();
     Task reply = [=, this, &directory, version = directory.attribute_version,
                   done = std::move(done)]() mutable {
-      const Duration timeout = timeouts_.GrantAttributes({.inode = id.value}, {}, GetLeaseTime());
+      const Duration timeout = timeouts_.GrantAttributes(id, {}, GetLeaseTime());
       Reply(thread_id, [=, this, &directory, done = std::move(done)]() mutable {
         if (version == directory.attribute_version) directory.attribute_end_time = GetTime() + timeout;
         done();

@@ -264,7 +264,8 @@ void SimulatedMount::OpenHandle(bool is_writable, bool is_appending, bool is_cre
                 handle->is_writable = is_writable;
                 handle->is_appending = is_appending;
                 if (!file_) {
-                  file_ = std::make_shared<KernelFile>(*file_context_, attributes, attributes.size);
+                  file_ =
+                      std::make_shared<KernelFile>(*file_context_, attributes, ReportedSize{attributes.size});
                   kernel_->Attach(file_, attributes.size);
                 }
                 const uint64_t grant_number = handle->file->GetContentsGrantNumber();

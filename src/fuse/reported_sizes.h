@@ -1,0 +1,73 @@
+// The sizes that the kernel has got for each regular file that it knows.
+//
+// The kernel discards some replies without a message. But if all have had the same size, it has that one, and
+// an open needs no probe.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+
+#include "fairfs/types.h"
+
+namespace fairfs {
+
+struct ReportedSize {
+  std::optional<uint64_t> last_exact_size;  // Of a getattr or a setattr, such as an open's permission check.
+  std::optional<uint64_t> only_size;        // Absent unless the kernel is known to have it.
+};
+
+// Performs no I/O. Each `node` is a node id.
+class ReportedSizeTable {
+ public:
+  // An earlier process has given the kernel inodes that this table lacks.
+  void InheritInodes() { has_unknown_inodes_ = true; }
+
+  // For each reply that gives the kernel a reference to the inode.
+  void RecordEntryReply(uint64_t node, const FileAttributes& attributes) {
+    if (attributes.type != FileType::kRegular) return;
+    const auto [entry, is_new] = inodes_.try_emplace(node);
+    Inode& inode = entry->second;
+    ++inode.reference_count;
+    if (is_new && !has_unknown_inodes_) inode.size.only_size = attributes.size;
+    if (inode.size.only_size != attributes.size) inode.size.only_size.reset();
+  }
+
+  // For each other reply with attributes.
+  void RecordAttributes(uint64_t node, const FileAttributes& attributes) {
+    if (attributes.type != FileType::kRegular) return;
+    ReportedSize& size = inodes_[node].size;
+    if (size.only_size != attributes.size) size.only_size.reset();
+    if (attributes.is_size_exact) size.last_exact_size = attributes.size;
+  }
+
+  // `applied_size` is the kernel's size at the last close, if that is known.
+  void RecordClose(uint64_t node, std::optional<uint64_t> applied_size) {
+    if (const auto entry = inodes_.find(node); entry != inodes_.end())
+      entry->second.size = {applied_size, applied_size};
+  }
+
+  void Forget(uint64_t node, uint64_t reference_count) {
+    const auto entry = inodes_.find(node);
+    if (entry == inodes_.end()) return;
+    if (entry->second.reference_count <= reference_count) return inodes_.erase(entry);
+    entry->second.reference_count -= reference_count;
+  }
+
+  // The file must not be open.
+  ReportedSize Find(uint64_t node) const {
+    const auto entry = inodes_.find(node);
+    return entry == inodes_.end() ? ReportedSize() : entry->second.size;
+  }
+
+ private:
+  struct Inode {
+    uint64_t reference_count = 0;
+    ReportedSize size;
+  };
+
+  absl::flat_hash_map<uint64_t, Inode> inodes_;
+  bool has_unknown_inodes_ = false;
+};
+
+}  // namespace fairfs
