@@ -99,6 +99,7 @@ the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each
 - [The storage server's data path on flash](flash-data-path.md)
 - [The lab's workloads on an idle machine](lab-workloads.md)
 - [The speed of everyday work](everyday-speed.md)
+- [The kernel's entry and attribute timeouts](kernel-timeouts.md)
 - [What broke only at scale](scale.md)
 - [Comparing with Ceph and GlusterFS](peers.md)
 - [Local clusters and the benchmark](local-cluster-and-benchmark.md)

@@ -171,7 +171,15 @@ void SetResolvedLock(const KernelRequest& request, const MountHandle& handle, co
                                 (wait || result.error().code != ErrorCode::kWouldBlock);
     request.ReplyError(result ? 0 : is_interrupted ? EINTR : ConvertToErrno(result.error().code));
   };
-  if (lock.mode == LockMode::kUnlocked) return Unlock(request, handle, lock, std::move(reply));
+  if (lock.mode == LockMode::kUnlocked) {
+    return Unlock(request, handle, lock,
+                  [request, &handle, lock, reply = std::move(reply)](Result<void> result) mutable {
+                    // The owner's close then needs no request.
+                    if (result && lock.begin == 0 && lock.end == UINT64_MAX)
+                      request.mount().files.Find(handle.id)->lock_owners.erase({lock.kind, lock.owner});
+                    reply(std::move(result));
+                  });
+  }
   if (record_owner() && lock.kind == LockKind::kFlock)
     return ConvertFlock(request, handle, lock, wait, std::move(reply));
   ChangeLock(request, handle, lock, wait, std::move(reply));

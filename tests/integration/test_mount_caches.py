@@ -207,7 +207,7 @@ def test_time_set_before_close_is_kept(mounts: list[Path]) -> None:
 
 @pytest.mark.parametrize("changer_index", [0, 1])
 def test_rename_of_directory_waits_for_kernel_entries(mounts: list[Path], changer_index: int) -> None:
-    """The kernel keeps entries only in directories that have not changed for 5 s."""
+    """A kernel before Linux 6.5 keeps entries only in directories that have not changed for 5 s."""
     for index in range(20):
         (mounts[1] / f"{index}/old").mkdir(parents=True)
     time.sleep(5.1)
@@ -215,6 +215,13 @@ def test_rename_of_directory_waits_for_kernel_entries(mounts: list[Path], change
         assert (mounts[0] / f"{index}/old").exists()
         (mounts[changer_index] / f"{index}/old").rename(mounts[changer_index] / f"{index}/new")
         assert not (mounts[0] / f"{index}/old").exists()
+
+
+@pytest.mark.parametrize("prefix", ["", "setarch --addr-no-randomize"])
+def test_each_execution_of_a_program_has_its_own_settings(mounts: list[Path], prefix: str) -> None:
+    """Only the value of the variable differs, and the second one is invalid."""
+    script = f"for value in 0 x; do {prefix} env -i FAIRFS_WRITE_BEHIND=$value tee f < /dev/null; done"
+    assert "Invalid argument" in run_shell(f"({script}) 2>&1 || true", mounts[0])
 
 
 def test_hard_links_share_one_kernel_inode(mounts: list[Path]) -> None:
