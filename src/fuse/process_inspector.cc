@@ -40,6 +40,33 @@ std::istringstream GetField(std::string_view status, std::string_view label) {
   return std::istringstream(std::string(status.substr(0, status.find('\n'))));
 }
 
+struct ThreadFile {
+  std::string path;
+  FileDescriptor descriptor;
+  uint64_t inode = 0;
+  std::string contents;  // Its first page. Empty after a failure.
+};
+
+// For the files that a write needs. Opening one costs more than reading it, so the main thread keeps the last
+// few open. A descriptor fails once its thread has exited.
+ThreadFile& ReadThreadFile(uint32_t thread_id, std::string_view name) {
+  constexpr size_t kKeptFileCount = 8;
+  thread_local std::vector<ThreadFile> files(syscall(SYS_gettid) == getpid() ? kKeptFileCount : 1);
+  const std::string path = fmt::format("/proc/{}/{}", thread_id, name);
+  const auto found = std::ranges::find(files.begin(), files.end() - 1, path, &ThreadFile::path);
+  std::rotate(files.begin(), found, found + 1);
+  ThreadFile& file = files.front();
+  std::array<char, 4096> block{};
+  ssize_t length = file.path == path ? pread(file.descriptor.get(), block.data(), block.size(), 0) : -1;
+  if (length < 0) {
+    file = {path, FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC))};
+    if (struct stat status{}; fstat(file.descriptor.get(), &status) == 0) file.inode = status.st_ino;
+    length = read(file.descriptor.get(), block.data(), block.size());
+  }
+  file.contents.assign(block.data(), std::max<ssize_t>(length, 0));
+  return file;
+}
+
 ProcessSettings BuildSettings(uint32_t thread_id, std::string_view environment) {
   ProcessSettings settings{IdentifyJob(ReadProcessFile(std::to_string(thread_id), "cgroup"), environment)};
   const std::string_view write_behind = FindEnvironmentValue(environment, "FAIRFS_WRITE_BEHIND");
@@ -124,7 +151,7 @@ Result<SystemCall> ReadSystemCall(uint32_t thread_id) {
   std::string text = "running";
   for (int count = 0; count < kMaxAttemptCount && text.starts_with("running"); ++count) {
     if (count != 0) std::this_thread::yield();
-    text = ReadProcessFile(std::to_string(thread_id), "syscall");
+    text = ReadThreadFile(thread_id, "syscall").contents;
   }
   if (text.starts_with("running"))
     return MakeError(ErrorCode::kWouldBlock, "thread {} is running", thread_id);
@@ -487,12 +514,8 @@ uint32_t ReadProcessId(uint32_t thread_id) {
 }
 
 std::string IdentifyProgram(uint32_t thread_id) {
-  const FileDescriptor file(open(fmt::format("/proc/{}/comm", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
-  struct stat status {};
-  std::array<char, 64> name{};
-  if (!file || fstat(file.get(), &status) != 0 || read(file.get(), name.data(), name.size() - 1) < 0)
-    return "";
-  return fmt::format("{} {}", status.st_ino, name.data());
+  const ThreadFile& file = ReadThreadFile(thread_id, "comm");
+  return file.contents.empty() ? "" : fmt::format("{} {}", file.inode, file.contents);
 }
 
 bool HasDiedOfSignal(uint32_t thread_id) {
@@ -522,7 +545,7 @@ Result<WriteCall> ReadWriteCall(uint32_t thread_id, uint64_t inode, uint64_t off
     return MakeError(ErrorCode::kUnsupported, "the flags of system call {} are unreadable", call->number);
   const Transfer& write = writes.front();
   const std::string descriptor =
-      ReadProcessFile(std::to_string(thread_id), fmt::format("fdinfo/{}", write.descriptor.value_or(-1)));
+      ReadThreadFile(thread_id, fmt::format("fdinfo/{}", write.descriptor.value_or(-1))).contents;
   // Another thread may have closed the descriptor, and Linux before 5.14 does not show its inode.
   if (uint64_t call_inode = 0; GetField(descriptor, "\nino:") >> call_inode && call_inode != inode)
     return MakeError(ErrorCode::kUnsupported, "thread {} writes inode {}, not {}", thread_id, call_inode,
