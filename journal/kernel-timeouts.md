@@ -31,7 +31,9 @@ A caller that sends the `getattr` under the directory's lock blocks the agent, a
 
 - A rename whose source came from the cache, and whose destination another node had just made the same inode, succeeded on both nodes: the kernel sends no request for it.
   The destination now gets an alias while the source's entry is revoked. Without that, `test_one_of_two_renames_of_cached_entry_succeeds` fails for files and directories.
-- A rename moves an entry with its timeout, so it revokes the new parent. An unlink keeps the directory's lease, so it revokes by itself.
+- After a repeated walk had ended with `ENOENT`, the thread's next call still counted as that repetition if it used cached entries. A replaced symlink then gave a false `ENOENT`
+  (`test_cached_name_stays_usable_while_it_is_replaced`). A repetition is now recognized by its lookup of the file.
+- A rename, or a lookup of a moved directory, moves an entry with its timeout, so it revokes the new parent. An unlink keeps the directory's lease, so it revokes by itself.
 - The link counts, the check for a running program and the read-ahead across files take the name from `KernelTimeouts`.
 
 `tests/mount_model/kernel_timeouts_test.cc` models entries, locks, replies that are applied up to 1 s late, and pauses of the mount. It fails within 4 seeds without the hold, without the revocation after a rename,

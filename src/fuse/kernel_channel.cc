@@ -108,6 +108,13 @@ void KernelChannel::ProcessRequest(const Buffer& request) {
   current_request_ = {};
 }
 
+NodeId KernelChannel::GetCurrentNode() const {
+  if (current_request_.empty()) return 0;
+  const auto header = ReadFuseStruct<fuse_in_header>(current_request_.view());
+  if (header.opcode != FUSE_LINK) return header.nodeid;
+  return ReadFuseStruct<fuse_link_in>(current_request_.view().substr(sizeof(header))).oldnodeid;
+}
+
 Buffer KernelChannel::RetainBytes(std::string_view bytes) const {
   return current_request_.Slice(bytes.data() - current_request_.data(), bytes.size());
 }

@@ -38,6 +38,8 @@ class KernelChannel {
   void WaitForQueuedRequests(Task done);
   // The same for its write-backs and page reads, which then pass a closed gate.
   void WaitForQueuedWriteBacks(Task done);
+  // Returns the node of the current request, which for a link is its source, or zero.
+  NodeId GetCurrentNode() const;
   // Returns `bytes`, which are part of the current request, in a buffer that outlives it.
   Buffer RetainBytes(std::string_view bytes) const;
   // With `may_reorder`, another thread may write the reply, so that later replies and notifications precede

@@ -56,6 +56,15 @@ void KernelRequest::DelayCancellation(Duration delay) const {
   static_cast<Interruption&>(*options_.cancellation).cancellation_delay = delay;
 }
 
+void KernelRequest::ReplyError(int error_number) const {
+  if (MountFile* state = mount_.files.Find(extended_file_)) state->has_failed_write = true;
+  if (error_number == ESTALE) {
+    const bool is_pinnable = !mount_.directories.FindRemovedAttributes(GetFileId(node_));
+    error_number = walk_->HandleStaleInode(is_pinnable ? node_ : 0);
+  }
+  fuse_reply_err(request_, error_number);
+}
+
 RequestContext KernelRequest::BuildContext() const {
   const fuse_ctx& caller = *fuse_req_ctx(request_);
   RequestContext context{{caller.uid, caller.gid}, mount_.inspector.GetRecentJob(caller.pid)};

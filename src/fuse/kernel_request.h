@@ -62,10 +62,7 @@ class KernelRequest {
 
   // The kernel may truncate `file` if this write fails, and no capability check must admit that.
   void RecordExtendedFile(FileId file) { extended_file_ = file; }
-  void ReplyError(int error_number) const {
-    if (MountFile* state = mount_.files.Find(extended_file_)) state->has_failed_write = true;
-    fuse_reply_err(request_, error_number == ESTALE ? walk_->HandleStaleInode() : error_number);
-  }
+  void ReplyError(int error_number) const;
 
   // Returns a callback that replies with the error, or calls `on_success` with the value.
   template <typename T, typename OnSuccess>
@@ -99,6 +96,7 @@ class KernelRequest {
   MountState& mount_;
   std::shared_ptr<PathWalk> walk_;
   CallOptions options_;
+  NodeId node_ = mount_.channel.GetCurrentNode();
   FileId extended_file_;
 };
 

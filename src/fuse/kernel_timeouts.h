@@ -58,7 +58,7 @@ class KernelTimeouts {
   TimePoint inherited_end_time() const { return inherited_end_time_; }
   // Runs `done` once a getattr of `file` may be answered, usually at once.
   void WaitUntilExpired(FileId file, Task done);
-  // Precedes the reply to a rename, after which the kernel moves the entry of `source` with its timeout.
+  // Precedes a reply after which the kernel moves the entry of `source` with its timeout.
   void RecordMove(const PathReference& source, const PathReference& destination);
 
   // These find an entry that a running call may have used without a lookup. They return zero or null.

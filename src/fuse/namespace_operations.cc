@@ -205,10 +205,14 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
 
   void ReplyWithAlias(NodeId alias_bits) {
     const uint32_t thread_id = request_.GetThreadId();
-    const NodeId node = request_.walk().FinishLookup(
-        thread_id, name_, attributes_.inode | alias_bits, attributes_,
-        alias_bits == 0 ? request_.mount().files.timeouts().FindRevokedName(FileId{attributes_.inode})
-                        : nullptr);
+    KernelTimeouts& timeouts = request_.mount().files.timeouts();
+    const PathReference* old_name =
+        alias_bits == 0 ? timeouts.FindRevokedName(FileId{attributes_.inode}) : nullptr;
+    const NodeId node =
+        request_.walk().FinishLookup(thread_id, name_, attributes_.inode | alias_bits, attributes_, old_name);
+    // The kernel moves the entry of a directory, and another thread may yet apply a timeout to that.
+    if (old_name != nullptr && old_name->base != name_.base && attributes_.type == FileType::kDirectory)
+      timeouts.RecordMove(*old_name, name_);
     if (node != attributes_.inode && attributes_.type == FileType::kDirectory)
       request_.mount().directories.RecordAlias(FileId{attributes_.inode});
     ReplyNode(request_, node, attributes_,

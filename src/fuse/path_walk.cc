@@ -44,6 +44,7 @@ NodeId PathWalk::FinishLookup(uint32_t thread_id, const PathReference& name, Nod
   last_name_ = name;
   last_attributes_ = attributes;
   last_node_ = node == preceding_node_ && MayBeRenaming(thread_id) ? node ^ kRenameAliasBit : node;
+  if (attributes.type != FileType::kDirectory) last_file_node_ = last_node_;
   return last_node_;
 }
 
@@ -96,9 +97,11 @@ std::optional<FileAttributes> PathWalk::TakeCreatedAttributes(NodeId node) {
   return created->second;
 }
 
-int PathWalk::HandleStaleInode() {
-  // Directories and special files cannot be pinned.
-  if (is_retry_ && lookup_count_ != 0 && request_count_ <= 1) return ENOENT;
+int PathWalk::HandleStaleInode(NodeId file) {
+  // Directories and special files cannot be pinned. A retry looks its file up, so any other file belongs to a
+  // later call, which has used a cached entry.
+  if (is_retry_ && lookup_count_ != 0 && request_count_ <= 1 && (file == 0 || file == last_file_node_))
+    return ENOENT;
   Reset();
   is_retry_ = true;
   return ESTALE;

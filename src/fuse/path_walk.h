@@ -83,8 +83,8 @@ class PathWalk {
   bool HasFoundSeveralLinks() const { return HasSeveralLinks(last_attributes_); }
 
   // Returns the errno for a request whose inode has been deleted. ESTALE makes the kernel repeat the walk
-  // once.
-  int HandleStaleInode();
+  // once. `file` is the request's node if that is a regular file or a symlink, and otherwise zero.
+  int HandleStaleInode(NodeId file);
   bool is_retry() const { return is_retry_; }
   // For a create that has found a symlink or special file, or has an invalid argument. Returns whether to
   // reply ESTALE, which is false if the kernel has repeated the walk and again found no entry `name`.
@@ -125,6 +125,7 @@ class PathWalk {
   std::optional<PathReference> retried_create_name_;            // Until a lookup finds it.
   PathReference last_name_;
   NodeId last_node_ = 0;
+  NodeId last_file_node_ = 0;  // The last that was no directory.
   NodeId preceding_node_ = 0;
   FileAttributes last_attributes_;
   std::shared_ptr<FileHandle> pinned_file_;

@@ -88,6 +88,28 @@ def test_one_of_two_renames_of_cached_entry_succeeds(mounts: list[Path], script:
             assert sorted(outcomes) == ["ENOENT", "success"]
 
 
+@pytest.mark.parametrize("script", ["touch a b c d", "touch target; for name in a b c d; do ln -s target $name; done"])
+def test_cached_name_stays_usable_while_it_is_replaced(mounts: list[Path], script: str) -> None:
+    """The removal of `a` makes the kernel repeat a walk just before `b` is replaced."""
+
+    def change_names(directory: Path) -> None:
+        (directory / "a/a").unlink()
+        time.sleep(0.005)
+        (directory / "b/c").rename(directory / "b/b")
+
+    names = make_stable_directories(mounts, f"for copy in a b; do mkdir $copy; (cd $copy; {script}); done", 20)
+    with ThreadPoolExecutor(1) as pool:
+        for name in names:
+            removed, replaced = mounts[0] / name / "a/a", mounts[0] / name / "b/b"
+            assert replaced.exists() and removed.exists()
+            changes = pool.submit(change_names, mounts[1] / name)
+            while get_outcome(os.stat, removed) == "success":
+                continue
+            while not changes.done():
+                replaced.stat()
+            changes.result()
+
+
 @pytest.mark.parametrize("process_index", [0, 1], ids=["daemon", "agent"])
 def test_paused_process_leaves_no_removed_name(mounts: list[Path], process_index: int) -> None:
     name, = make_stable_directories(mounts, "touch f", 1)
