@@ -88,7 +88,7 @@ def test_one_of_two_renames_of_cached_entry_succeeds(mounts: list[Path], script:
             assert sorted(outcomes) == ["ENOENT", "success"]
 
 
-@pytest.mark.parametrize("script", ["touch a b c d", "touch target; for name in a b c d; do ln -s target $name; done"])
+@pytest.mark.parametrize("script", ["touch a b c", "touch f; ln -s f a; ln -s f b; ln -s f c"])
 def test_cached_name_stays_usable_while_it_is_replaced(mounts: list[Path], script: str) -> None:
     """The removal of `a` makes the kernel repeat a walk just before `b` is replaced."""
 
@@ -97,7 +97,7 @@ def test_cached_name_stays_usable_while_it_is_replaced(mounts: list[Path], scrip
         time.sleep(0.005)
         (directory / "b/c").rename(directory / "b/b")
 
-    names = make_stable_directories(mounts, f"for copy in a b; do mkdir $copy; (cd $copy; {script}); done", 20)
+    names = make_stable_directories(mounts, f"mkdir a b; (cd a; {script}); cd b; {script}", 20)
     with ThreadPoolExecutor(1) as pool:
         for name in names:
             removed, replaced = mounts[0] / name / "a/a", mounts[0] / name / "b/b"
