@@ -3,6 +3,7 @@
 #include "common/checksum.h"
 #include "common/lifetime.h"
 #include "erasure/reed_solomon.h"
+#include "erasure/set_health.h"
 
 namespace fairfs {
 namespace {
@@ -205,6 +206,16 @@ RunDecoder::Reader ChunkReader::DescribeRunReader(const PendingRead& read) {
           }};
 }
 
+void ChunkReader::KeepForDecoding(const PendingRead& read) {
+  const ChunkPiece& piece = read.piece;
+  for (ChunkId later = piece.chunk; ++later.member_index < read.code().data_count;) {
+    if (!IsMemberAvailable(map_cache_.map(), read.set.members[later.member_index]) &&
+        piece.base->GetChunkLength(later) > piece.range.begin)
+      return runs_.KeepPiece(piece.chunk, piece.range.begin, *read.target.data);
+  }
+  runs_.DropEarlierPieces(piece.chunk, piece.range);
+}
+
 bool ChunkReader::DecodeInRun(PendingRead& read) {
   if (!std::exchange(read.may_use_run, false) || read.target.request_id != 0) return false;
   const RunDecoder::Reader reader = DescribeRunReader(read);
@@ -228,7 +239,10 @@ bool ChunkReader::DecodeInRun(PendingRead& read) {
 
 void ChunkReader::AdvanceRead(PendingRead& read) {
   Source& target = read.target;
-  if (target.data) return FinishPart(read, std::move(*target.data));
+  if (target.data) {
+    KeepForDecoding(read);
+    return FinishPart(read, std::move(*target.data));
+  }
   const auto send_if = [&](Source& source, bool must_be_promising) {
     if (!source.data && source.request_id == 0 && !source.disks.empty() &&
         (!must_be_promising || IsPromising(source.disks.front(), source.chunk)))

@@ -49,6 +49,8 @@ class ChunkReader {
   void StartRead(PendingRead& read);
   Source DescribeSource(const PendingRead& read, uint8_t member_index);
   RunDecoder::Reader DescribeRunReader(const PendingRead& read);
+  // Keeps the data of `read` if a later cell of its stripe may have to be decoded.
+  void KeepForDecoding(const PendingRead& read);
   // Returns true if a run will answer `read`.
   bool DecodeInRun(PendingRead& read);
   // Completes `read`, or sends the requests that it needs now.

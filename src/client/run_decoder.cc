@@ -11,7 +11,7 @@ namespace {
 
 constexpr uint64_t kMaxRunLength = 16 * kMiB;
 constexpr size_t kMaxAnnouncementCount = 4096;
-constexpr Duration kIdleTimeout = 10s;  // Frees a finished run that nobody reads.
+constexpr Duration kIdleTimeout = 10s;  // Frees a finished run or a piece that nobody uses.
 
 }  // namespace
 
@@ -39,10 +39,10 @@ struct RunDecoder::Run {
   TimePoint use_time;
   Lifetime lifetime;  // A paced reply arrives even after Cancel.
 
-  void AddReply(const Request& request, std::string_view payload) {
-    const std::span<char> output = std::span(data.data(), data.size()).subspan(request.offset - range.begin);
-    if (decoder) return decoder->AddSource(request.source_index, payload, output);
-    if (request.source_index == source_index) payload.copy(output.data(), output.size());
+  void AddData(size_t index, uint64_t offset, std::string_view bytes) {
+    const std::span<char> output = std::span(data.data(), data.size()).subspan(offset - range.begin);
+    if (decoder) return decoder->AddSource(index, bytes, output);
+    if (index == source_index) bytes.copy(output.data(), output.size());
   }
 };
 
@@ -67,15 +67,40 @@ bool RunDecoder::RecordAnnouncement(const PrefetchChunkRequest& hint) {
   return true;
 }
 
-ByteRange RunDecoder::TakeAnnouncedRange(const ChunkId& chunk, uint64_t offset, uint64_t max_length) {
+std::map<RunDecoder::Key, uint64_t>::iterator RunDecoder::FindAnnouncement(const ChunkId& chunk,
+                                                                           uint64_t offset) {
   const auto entry = announced_begins_.upper_bound({chunk, offset});
-  if (entry == announced_begins_.end() || entry->first.first != chunk ||
-      AlignDown(entry->second, kChecksumBlockSize) > offset)
-    return {offset, offset};
+  const bool is_found = entry != announced_begins_.end() && entry->first.first == chunk &&
+                        AlignDown(entry->second, kChecksumBlockSize) <= offset;
+  return is_found ? entry : announced_begins_.end();
+}
+
+ByteRange RunDecoder::TakeAnnouncedRange(const ChunkId& chunk, uint64_t offset, uint64_t max_length) {
+  const auto entry = FindAnnouncement(chunk, offset);
+  if (entry == announced_begins_.end()) return {offset, offset};
   const ByteRange range{offset, std::min(entry->first.second, offset + max_length)};
   entry->second = range.end;
   if (range.end == entry->first.second) announced_begins_.erase(entry);
   return range;
+}
+
+void RunDecoder::KeepPiece(const ChunkId& chunk, uint64_t offset, const Buffer& data) {
+  if (!HasSpareMemory(data.size()) || FindAnnouncement(chunk, offset) == announced_begins_.end()) return;
+  if (kept_pieces_.try_emplace({chunk, offset + data.size()}, KeptPiece{data, executor_.GetTime()}).second)
+    *budget_.used_bytes += data.size();
+  ScheduleCheck();
+}
+
+void RunDecoder::DropEarlierPieces(const ChunkId& chunk, ByteRange range) {
+  for (ChunkId earlier = chunk; !kept_pieces_.empty() && earlier.member_index-- != 0;) {
+    auto entry = kept_pieces_.upper_bound({earlier, range.begin});
+    while (entry != kept_pieces_.end() && entry->first <= Key(earlier, range.end)) entry = DropPiece(entry);
+  }
+}
+
+RunDecoder::PieceMap::iterator RunDecoder::DropPiece(PieceMap::iterator entry) {
+  *budget_.used_bytes -= entry->second.data.size();
+  return kept_pieces_.erase(entry);
 }
 
 RunDecoder::RunMap::iterator RunDecoder::FindRun(const ChunkId& chunk, ByteRange range) {
@@ -124,10 +149,7 @@ bool RunDecoder::StartRun(const Reader& reader, const BaseMap& base, StorageRequ
   for (ChunkId chunk = reader.chunk;
        range.end - range.begin == cell_size && ++chunk.member_index < base.base().code.data_count;) {
     const Key later_key(chunk, std::min(range.end, base.GetChunkLength(chunk)));
-    // Half of the memory stays free for the runs of other streams.
-    if (later_key.second <= range.begin || runs_.contains(later_key) ||
-        *budget_.used_bytes + cell_size > budget_.max_bytes / 2)
-      continue;
+    if (later_key.second <= range.begin || runs_.contains(later_key) || !HasSpareMemory(cell_size)) continue;
     AddRun(chunk, {range.begin, later_key.second}, run.data.size(), base, sources).pending_count = 1;
     run.dependent_keys.push_back(later_key);
   }
@@ -137,8 +159,19 @@ bool RunDecoder::StartRun(const Reader& reader, const BaseMap& base, StorageRequ
     request.chunk = sources[index].chunk;
     request.target.disk = sources[index].disk;
     const uint64_t end = std::min(aligned_end, base.GetChunkLength(request.chunk));
-    for (request.offset = range.begin; request.offset < end; request.offset += kMaxPieceLength) {
+    for (request.offset = range.begin; request.offset < end; request.offset += request.length) {
       request.length = std::min(kMaxPieceLength, end - request.offset);
+      if (const auto kept = kept_pieces_.upper_bound({request.chunk, request.offset});
+          kept != kept_pieces_.end() && kept->first.first == request.chunk) {
+        const std::string_view bytes = kept->second.data.view();
+        const uint64_t begin = kept->first.second - bytes.size();
+        request.length = std::min<uint64_t>(
+            request.length, (begin > request.offset ? begin : kept->first.second) - request.offset);
+        if (begin <= request.offset) {
+          AddSourceData(run, index, request.offset, bytes.substr(request.offset - begin, request.length));
+          continue;
+        }
+      }
       auto handle_reply = [this, key, request_index = run.requests.size()](
                               const StorageRequest&, const Result<StorageReply>& reply) {
         HandleReply(key, request_index, reply);
@@ -147,7 +180,9 @@ bool RunDecoder::StartRun(const Reader& reader, const BaseMap& base, StorageRequ
       run.requests.push_back({id, request.target.disk, index, request.offset});
     }
   }
+  // Only data members are kept, so a parity member has been requested.
   run.pending_count = run.requests.size();
+  DropEarlierPieces(reader.chunk, range);
   ScheduleCheck();
   return true;
 }
@@ -159,6 +194,11 @@ void RunDecoder::Cancel(const ChunkId& chunk, uint64_t reader_id) {
   }
 }
 
+void RunDecoder::AddSourceData(Run& run, size_t source_index, uint64_t offset, std::string_view data) {
+  run.AddData(source_index, offset, data);
+  for (const Key& key : run.dependent_keys) runs_.at(key)->AddData(source_index, offset, data);
+}
+
 void RunDecoder::HandleReply(const Key& key, size_t request_index, const Result<StorageReply>& reply) {
   const auto entry = runs_.find(key);
   Run& run = *entry->second;
@@ -168,9 +208,7 @@ void RunDecoder::HandleReply(const Key& key, size_t request_index, const Result<
     RemoveRun(entry);
     return;
   }
-  run.AddReply(request, reply->payload.view());
-  for (const Key& dependent_key : run.dependent_keys)
-    runs_.at(dependent_key)->AddReply(request, reply->payload.view());
+  AddSourceData(run, request.source_index, request.offset, reply->payload.view());
   if (--run.pending_count != 0) return;
   for (const Key& dependent_key : std::exchange(run.dependent_keys, {})) {
     runs_.at(dependent_key)->pending_count = 0;
@@ -204,7 +242,7 @@ RunDecoder::RunMap::iterator RunDecoder::RemoveRun(RunMap::iterator entry) {
 }
 
 void RunDecoder::ScheduleCheck() {
-  if (runs_.empty() || std::exchange(is_check_scheduled_, true)) return;
+  if ((runs_.empty() && kept_pieces_.empty()) || std::exchange(is_check_scheduled_, true)) return;
   executor_.ScheduleAfter(kDeadlineCheckInterval, [this] {
     is_check_scheduled_ = false;
     const auto is_late = [this](const Run::Request& request) {
@@ -216,6 +254,11 @@ void RunDecoder::ScheduleCheck() {
       const bool has_ended = run.pending_count == 0 ? executor_.GetTime() - run.use_time > kIdleTimeout
                                                     : std::ranges::any_of(run.requests, is_late);
       entry = has_ended ? RemoveRun(entry) : std::next(entry);
+    }
+    if (const TimePoint now = executor_.GetTime(); now >= expiry_check_time_) {
+      expiry_check_time_ = now + 1s;
+      for (auto entry = kept_pieces_.begin(); entry != kept_pieces_.end();)
+        entry = now - entry->second.read_time > kIdleTimeout ? DropPiece(entry) : std::next(entry);
     }
     ScheduleCheck();
   });

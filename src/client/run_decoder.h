@@ -40,6 +40,10 @@ class RunDecoder {
   bool HasMemory() const;
   // Records that this client will read all of the hint's range. Returns false if a run has those bytes.
   bool RecordAnnouncement(const PrefetchChunkRequest& hint);
+  // Keeps an announced piece that has been read, as a source for a lost cell later in its stripe.
+  void KeepPiece(const ChunkId& chunk, uint64_t offset, const Buffer& data);
+  // Frees the pieces in `range` of the members before `chunk`.
+  void DropEarlierPieces(const ChunkId& chunk, ByteRange range);
   // Returns false unless a run covers the reader's range.
   bool JoinRun(const Reader& reader);
   // Starts a run at the reader's range, and joins it. Returns false if too little is announced from there on,
@@ -55,6 +59,19 @@ class RunDecoder {
   using Key = std::pair<ChunkId, uint64_t>;  // The offset is the end of the range.
   using RunMap = std::map<Key, std::shared_ptr<Run>>;
 
+  struct KeptPiece {
+    Buffer data;
+    TimePoint read_time;
+  };
+  using PieceMap = std::map<Key, KeptPiece>;
+
+  // Half of the memory stays free for the cells that readers wait for.
+  bool HasSpareMemory(uint64_t length) const { return *budget_.used_bytes + length <= budget_.max_bytes / 2; }
+  PieceMap::iterator DropPiece(PieceMap::iterator entry);
+  // Adds the bytes at `offset` of a source to `run` and its dependents.
+  void AddSourceData(Run& run, size_t source_index, uint64_t offset, std::string_view data);
+  // Returns the announcement that contains `offset`, or the end.
+  std::map<Key, uint64_t>::iterator FindAnnouncement(const ChunkId& chunk, uint64_t offset);
   RunMap::iterator FindRun(const ChunkId& chunk, ByteRange range);
   Run& AddRun(const ChunkId& chunk, ByteRange range, uint64_t length, const BaseMap& base,
               std::span<const Source> sources);
@@ -73,6 +90,8 @@ class RunDecoder {
   std::map<Key, uint64_t> announced_begins_;
   std::deque<Key> announcement_order_;  // Bounds the former.
   RunMap runs_;
+  PieceMap kept_pieces_;
+  TimePoint expiry_check_time_;
   bool is_check_scheduled_ = false;
 };
 

@@ -109,16 +109,36 @@ TEST_F(BaseReadTest, StreamDecodesALostCellInOneRunAndSurvivesTheLossOfItsSource
     RunFor(3s);
     // A read of the client asks for at most kReadSize bytes, so a longer request belongs to a run.
     size_t run_request_count = 0;
+    uint64_t requested_bytes = 0;
     cluster_->network().InterceptOutgoing([&](const InterceptedCall& call) {
       if (call.request.type != ReadChunkRequest::kType || !call.host.starts_with("user")) return;
       const auto request = DecodeMessage<ReadChunkRequest>(call.request.body).value();
+      requested_bytes += request.length;
       if (request.length > kReadSize && run_request_count++ == 0 && is_source_lost)
         cluster_->storage_hosts()[map.FindDisk(request.disk)->server.value].SetPaused(true);
     });
     EXPECT_LT(ReadSequentially(Open(AddUser(), /*is_writable=*/false)), is_source_lost ? 5s : 200ms);
     EXPECT_GT(run_request_count, 0);
+    // Each cell is read once, except in the first stripe, where the stream is not known yet.
+    EXPECT_TRUE(is_source_lost || requested_bytes <= kFileSize + 256 * kKiB) << requested_bytes;
     users_.clear();
     cluster_.reset();
+  }
+}
+
+TEST_F(BaseReadTest, UnalignedStreamsOfAWideCodeDecodeRightWithTwoServersDown) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    StartWithMigratedFile(seed, {4, 2});
+    const File file = Open(AddUser(), /*is_writable=*/false);
+    ReadSequentially(file);
+    for (const uint64_t index : {seed, seed + 1}) cluster_->storage_hosts()[index].Kill();
+    RunFor(3s);
+    for (const uint64_t length : {uint64_t{5000} * seed, uint64_t{100001}, 300 * kKiB}) {
+      for (uint64_t offset = seed * 777; offset + length <= kFileSize; offset += length)
+        ASSERT_TRUE(Read(file, offset, length).value() == data_.substr(offset, length))
+            << "offset " << offset;
+    }
   }
 }
 
