@@ -59,6 +59,29 @@ Ordering the hints of interleaved ranks by file offset is the next thing to try,
 Single runs with smaller files, on a machine with a load of over 100 on 32 cores, so they are only indications. Segmented ranks got 1,766 MiB/s in one run.
 Another got 454 MiB/s, with waits of 9 s and idle disks; its cause is unknown. Interleaved ranks got 1,041 MiB/s. `get` and `cat` read 2 GiB in 1.7 to 1.9 s.
 
+## Degraded streams
+
+With two of 14 servers lost, `lab-two-failures` fell to 630 MiB/s. A rank in a lost cell read 1 MiB from each of eight disks in step. Most ranks were in such cells, so each disk had a dozen
+runs that could advance only as fast as the slowest disk, in a cache of 64 MiB. It read 3.5 MiB for each seek, and every sibling cell twice.
+
+`RunDecoder` requests the whole announced cell from each source at once, and adds each reply to the result. It needs no buffer for the sources, but cannot change them. If one fails or is late, the readers decode their own pieces as before.
+
+The figures are MiB/s over the 30 s after the failures, from `workload_model lab-two-failures.toml OUT plant_bases=true`. A repair starts in the 15th of them.
+
+| Change, each on top of the previous | MiB/s | Bytes read for each byte, calculated |
+| --- | --- | --- |
+| None | 616 | 2.0 |
+| A lost cell is decoded in one run | 778 | 2.0 |
+| The run keeps the stripe's later cells, and decodes a second lost one | 962 | 1.3 |
+| The sources get no hints | 1,082 | 1.3 |
+| The stream keeps the stripe's earlier cells as sources | 1,339 | 1.0 |
+
+The wrong guess was that long runs suffice. Decoding only the second lost cell along with the first gained 6%. Hints to the sources gained 6% while runs kept nothing, and cost 11% once they kept the later cells.
+Reading a degraded stripe whole at its first cell was not built, because it wastes half a stripe at the end of each stream.
+
+On real processes, on a machine with a load of over 100, single runs of the unchanged workload gave 1,014 MiB/s after the failures without the last row, and 1,059 with it. Their last 10 s had 767 and 950.
+The slowest request took 1.6 s. The gap to virtual time was not traced.
+
 ## Uploads
 
 A job's seals and reads used to wait behind all its uploads. They now alternate with them, and a short read goes first. The description is written with the last piece,
@@ -67,6 +90,7 @@ and seals share a flush. These gains were not measured apart.
 ## Not done
 
 - The 48 disks above stand for 1,536, whose bytes the model cannot move.
-- A degraded stream reads the sibling cells again for decoding, although it has just read them or is about to. Keeping them in the client would halve the load.
-- Cells that were announced before a disk failed are decoded without hints. With two servers lost, the rate is about 280 MiB/s for 4 s, and then about 800.
+- Interleaved ranks decode each piece of a lost cell from k others, and read the sibling cells twice.
+- The first read of a run waits for up to 128 MiB, also in a job with a low limit.
+- In virtual time, the rate is 300 to 400 MiB/s for the 2 s until silent servers count as down.
 - A segment of 256 MiB gives chunks of 32 MiB, so each seal and index page serves half the data that the formats assumed.

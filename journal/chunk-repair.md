@@ -25,7 +25,7 @@ Wrong guess: that listing that one member is enough, at a tenth of the cost. Aft
 | A report of completion names the disk and that version | The work of an intermediate disk, or a listing from before a rollback, completes the member |
 | The map records the disk's log sequence with the completion | An image from before the repair passes as complete |
 | A member keeps all its previous disks, and they are listed before the present one | The chunks that were written to an intermediate disk must be decoded, or are missed while they move |
-| Each disk audits its members 5 s after a start, and daily | A rollback by less than one heartbeat shows in no log sequence |
+| Each disk audits its members at its start, and daily | A rollback by less than one heartbeat shows in no log sequence |
 | An audit that could not list every disk is repeated until one can | Such a rollback of the one listed member hides a small base, and the new disk lacks its chunk for a day (seed 1078) |
 | A chunk is lost only if two passes agree | A file that is deleted during the repair is reported as lost |
 | A chunk of a former member goes only when the new disk lists the same digest | A stale or restored map deletes the only copy |
@@ -34,7 +34,7 @@ Wrong guess: that listing that one member is enough, at a tenth of the cost. Aft
 
 A silent disk keeps its members for 60 s, or 15 s if their set cannot lose another. A failed disk, or one with a successor in its slot, loses them at once. Starting early costs
 little, because a disk that returns takes its members back and fetches only what was written meanwhile. A blank successor does not inherit the members: one disk needs 18 hours to
-write 14 TB. The members go to the disks with the fewest repairs, and the rebalancer fills the new disk afterwards, with two moves at a time for each disk.
+write 14 TB. The members go to the disks with the fewest repairs, and the rebalancer fills the new disk afterwards, with two moves at a time for each disk. `fairfs rebalance` returned before those moves (OTHER370), and now waits for them.
 
 **Priority.** A disk rebuilds the sets that lack the most members first. That does not order two disks that share a source, and the sources serve reads by address, so an older
 ordering key would not either. A repair therefore works only a tenth of the time while one of its disks serves a set that lacks more. That pause ends with its cause, since one timeout would otherwise stop a repair for six minutes. A full stop would let one stuck repair block the others.
@@ -50,7 +50,7 @@ Three copies start at four failure domains, not three: without a spare one, a fa
 ## Scrub
 
 The old scrub slept for a read's share of the week *after* each read, so it never met its period on a busy disk. Both scrubs now keep a schedule, and catch up. The chunk scrub starts
-where the wall clock says it should be, so restarts leave no chunk out. A rebuilt chunk takes each MiB from wherever it is intact, so damage to more than m chunks at different offsets is repaired.
+where the wall clock says it should be, so restarts leave no chunk out. A rebuilt chunk takes each block from wherever it is intact, and [records those that are lost](bugs/loss330-chunks-beyond-repair.md).
 
 ## A compiler bug
 
@@ -74,9 +74,21 @@ That was with two chunks in flight and no hints. Two were slower than one, which
 | Change, each on top of the previous | Rebuilt in | 14 TB |
 | --- | --- | --- |
 | Each run of 16 MiB is announced to its sources, one run ahead | 3.91 s | 3.5 h |
-| One chunk at a time (chosen) | 3.31 s | 3.0 h |
+| One chunk at a time | 3.31 s | 3.0 h |
 
-**That still misses the target of two hours.** The slowest of the 32 members gets 39 MiB/s and needs 58. The time includes about 0.3 s for the report of completion, which a full disk pays only once.
-Not tried: choosing targets that are not sources, choosing the sources that are in the fewest of the lost disk's sets, and more sets for each disk.
+The slowest of the 32 members got 39 MiB/s and needs 58. Two more changes meet the target:
+
+- **A rebuild leaves out the source that serves the most repairs**, as a source or as a target. The 32 sets have 288 sources on about 260 disks, so a few disks would serve three streams.
+- **The next chunk's reads begin when only writes remain.** Its description and first run then overlap the last write and the seal, and the two chunks never read at once.
+
+| `--load 9 --lost-disk` | Chunks in each member | Rebuilt in | 14 TB | Other job, MiB/s | Small reads, p99: before, during |
+| --- | --- | --- | --- | --- | --- |
+| 0 | 2 | 1.94 s | 1.76 h | 9.5 | 16 ms, 21 ms |
+| 100 | 2 | 2.18 s | 1.97 h | 8.8 | 15 ms, 22 ms |
+| 777 | 2 | 2.12 s | 1.92 h | 9.1 | 15 ms, 22 ms |
+| 100 | 5 | 4.52 s | 1.64 h | 8.8 | 16 ms, 24 ms |
+
+The two changes were not measured apart. Each time includes about 0.3 s for the report of completion, which a full disk pays only once. The other job reads, where a migration would write. A run takes 21 GB of memory.
+Not tried: choosing targets that are not sources, and more sets for each disk.
 
 `df` on eleven empty disks of 4 TB shows 75.4% of their raw size with 8+2.

@@ -62,7 +62,7 @@ The one miss is by less than 0.05 ms. The further aim of 3,150 MiB/s is not met.
 These p99s include the first seconds. The restarts match or exceed their figures in virtual time, 1,905 and 2,110 MiB/s.
 
 **`lab-two-failures` holds only because its mean includes the 10 s before the failures**, at about 2,140 MiB/s. The other 30 s had about **630**, with single seconds of 300, and no upward trend.
-The surviving disks read 3.5 MiB for each seek over the whole run, against 12 in the segmented restart, so decoding shortens the runs besides adding bytes. They wrote only 12 MiB/s, so repair is not the load.
+The surviving disks read 3.5 MiB for each seek over the whole run, against 12 in the segmented restart, so decoding shortens the runs besides adding bytes. They wrote only 12 MiB/s, so repair is not the load. [Degraded streams](base-reads.md#degraded-streams) has the fix.
 
 ## The stall of 9 s did not recur
 

@@ -6,4 +6,5 @@
 - **Cost.** A later write into such a hole counts as an overwrite, so its migration encodes the base again.
 - **Still open.** The size of a file with a writer, and the holes that no base covers. Skipping the silent group in the size query would hide an acknowledged append.
   A fix needs a retired range that reaches the segment's end without a base, with its own eviction record and reopening. That was not tried.
+  A base without data cannot serve: a restore finds bases only by their chunks, and takes an eviction record without one for a loss. Extending the last base to the segment's end would make each later append an overwrite, and encode a log again at every quarter.
 - **Tests.** `HolesBeforeAndAfterTheDataAreReadable` and `KnownIssueReadAtTheEndOfAFileWithAWriterWaits`.

@@ -33,6 +33,6 @@ dropping the rule that only equal content replaces a chunk. The directory keeps 
 | The wait between two destructive faults | 32 s for every code | For m = 1 only, and until `status` is healthy |
 | The random restores | `EIO` for any hole | Only after a second restore, which is OTHER11 |
 
-They found nothing in 300 migration seeds and 40 restore seeds.
+They found nothing in 300 migration seeds and 40 restore seeds. The random repair test waited 45 s for audits, and now waits for the status. Seed 72 then checked the chunks during a move to a new disk, so it also waits for those moves; seeds 1 to 213 pass.
 
 `find --damaged` still lists a file whose lost block was overwritten, until its base is migrated again.

@@ -223,7 +223,7 @@ bool ChunkReader::DecodeInRun(PendingRead& read) {
   std::vector<RunDecoder::Source> sources;
   // A member that is being rebuilt is likely to lack the chunk.
   for (const bool is_incomplete : {false, true}) {
-    for (uint8_t index = 0; index < read.code().GetWidth(); ++index) {
+    for (uint32_t index = 0; index < read.code().GetWidth(); ++index) {
       if (index == reader.chunk.member_index || read.set.members[index].is_incomplete != is_incomplete)
         continue;
       const Source source = DescribeSource(read, index);

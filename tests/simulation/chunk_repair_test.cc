@@ -600,6 +600,9 @@ void ChunkRepairTest::RunRandomFaults(uint64_t seed) {
     if (IsWaiting(map.disks, group)) std::ignore = cluster_->AcceptLoss(map, group.id);
   }
   ASSERT_OK(cluster_->WaitUntilSettled());
+  // The moves to the new disks begin 30 s after the last one has joined.
+  ASSERT_TRUE(WaitUntil([&] { return !GetHealth().has_pending_moves; }, 3min));
+  ASSERT_OK(WaitForRepair());
   EXPECT_TRUE(WaitForCollection());
   EXPECT_OK(files_->CheckComplete());
   EXPECT_EQ(GetHealth().lost_count, 0);
