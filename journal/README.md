@@ -71,6 +71,7 @@ the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each
 - [Appends whose client stalls or dies](appends.md)
 - [Archive copies](archive-copies.md)
 - [The trash](trash.md)
+- [The failures that the baselines show](policy-scenarios.md)
 - [Maintenance, and the node key](maintenance-and-node-key.md)
 - [Leases, and the kernel's pages and size](leases.md)
 - [The leader's steady load from leases](lease-load.md)

@@ -714,3 +714,17 @@ With `repair_model 64 49152 30 4`, 12.5 GiB are copied in 4.4 s, which is 22.7 t
 
 Of [18 other workloads](earlier-measurements.md#all-workloads-on-commit-88d8ddd) on commit 88d8ddd, four missed their bandwidth: `restart-segmented`, `ensemble-day`,
 `checkpoint-alone` and `narrow-stream`.
+
+## The comparison with other file systems, in summary
+
+This comparison was measured on release 0.1.0, and has not been repeated.
+
+```bash
+sudo tools/peers/compare.py workloads/main-job-small.toml workloads/restart-read-small.toml workloads/sequential-*.toml
+sudo tools/peers/compare.py --unthrottled --duration-s 4 workloads/unthrottled-checkpoint.toml workloads/sequential-*.toml
+```
+
+Each system has two durable replicas on 8 servers with one **modelled** or unthrottled disk each. The peers are Debian 12's Ceph 16.2, through librados,
+and GlusterFS 10.3, through libgfapi. On `main-job-small` fairfs had **2.2** times Ceph's bandwidth at **0.39** of its read p99. Restarts were **2.3** times as fast as the better peer's, and
+sequential I/O **1.1 to 1.4** times. Ceph had a faster `cp` on a mount, and once the lower p99. Real hardware would favour the peers more, because the model has no drive cache and Ceph had no SSD for its log.
+The journal has the [figures and the set-up](earlier-measurements.md#against-other-file-systems).
