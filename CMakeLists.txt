@@ -49,3 +49,10 @@ list(APPEND directories packaging)
 foreach(directory IN LISTS directories)
   add_subdirectory(${directory})
 endforeach()
+
+# The assertions of Abseil's B-trees repeat each comparison (journal/flash-partitions.md). FAIRFS_CHECK stays.
+if(NOT FAIRFS_SANITIZE AND NOT FAIRFS_PORTABLE)
+  foreach(component rpc disk scheduler store replication storage_server)
+    target_compile_definitions(fairfs_${component} PRIVATE NDEBUG)
+  endforeach()
+endif()

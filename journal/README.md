@@ -98,6 +98,7 @@ the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each
 
 - [CPU time on the data path](data-path-cpu.md)
 - [The storage server's data path on flash](flash-data-path.md)
+- [Partitions of flash drives](flash-partitions.md)
 - [The lab's workloads on an idle machine](lab-workloads.md)
 - [The speed of everyday work](everyday-speed.md)
 - [The kernel's entry and attribute timeouts](kernel-timeouts.md)

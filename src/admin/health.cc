@@ -6,8 +6,10 @@
 #include <map>
 #include <set>
 
+#include "admin/drives.h"
 #include "admin/pool_health.h"
 #include "admin/stripe_health.h"
+#include "common/shard_assignment.h"
 #include "protocol/pools.h"
 #include "replication/attachment.h"
 #include "replication/flash_shares.h"
@@ -26,9 +28,9 @@ using SlotKey = std::pair<ServerId, uint32_t>;
 
 std::string GetDiskPath(const ClusterConfig& config, SlotKey key) {
   const auto& servers = config.storage_servers;
-  const bool is_listed =
-      key.first.value < servers.size() && key.second < servers[key.first.value].disks.size();
-  return is_listed ? servers[key.first.value].disks[key.second].path : fmt::format("slot {}", key.second);
+  const uint32_t index = GetDiskIndex(key.second);
+  const bool is_listed = key.first.value < servers.size() && index < servers[key.first.value].disks.size();
+  return is_listed ? servers[key.first.value].disks[index].path : fmt::format("slot {}", index);
 }
 
 Json DescribeMetadataServers(const ClusterStatus& status) {
@@ -133,6 +135,31 @@ Json DescribeDisks(const ClusterConfig& config, const ClusterStatus& status,
     }
   }
   return disks;
+}
+
+// Returns one element for each drive, from the elements of DescribeDisks.
+Json MergePartitions(const ClusterMap& map, const Json& disks) {
+  Json drives = Json::array();
+  for (std::vector<DiskId>& ids : ListDrives(map)) {
+    std::erase_if(ids, [&](DiskId id) { return id.value >= disks.size(); });
+    const auto is_removed = [&](DiskId id) { return map.disks[id.value].mode == DiskMode::kRemoved; };
+    if (!std::ranges::all_of(ids, is_removed)) std::erase_if(ids, is_removed);
+    if (ids.empty()) continue;
+    Json drive = disks[ids.front().value];
+    for (const DiskId id : ids) {
+      drive["partition_ids"].push_back(id.value);
+      if (id == ids.front()) continue;
+      const Json& partition = disks[id.value];
+      for (const char* key : {"capacity_bytes", "free_bytes", "read_error_count"}) {
+        const bool is_known = !drive[key].is_null() && !partition[key].is_null();
+        drive[key] = is_known ? Json(drive[key].get<uint64_t>() + partition[key].get<uint64_t>()) : Json();
+      }
+      drive["is_up"] = std::min(drive["is_up"], partition["is_up"]);
+      for (const char* key : {"is_slow", "utilization"}) drive[key] = std::max(drive[key], partition[key]);
+    }
+    drives.push_back(std::move(drive));
+  }
+  return drives;
 }
 
 std::string DescribeWait(const ClusterMap& map, const GroupInfo& group) {
@@ -269,7 +296,7 @@ Json DescribeHealth(const ClusterConfig& config, const Result<ClusterStatus>& st
     document["pending_deletion_count"] = status->pending_deletion_count;
     document["segment_move_count"] = status->segment_move_count;
     document["pools"] = DescribePools(*status);
-    document["disks"] = DescribeDisks(config, *status, slots, problems);
+    document["disks"] = MergePartitions(status->map, DescribeDisks(config, *status, slots, problems));
     for (const auto& [key, slot] : slots) {
       if (slot.read_error_count == 0) continue;
       document["warnings"].push_back(

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "common/shard_assignment.h"
+
 namespace fairfs {
 namespace {
 
@@ -39,6 +41,32 @@ TEST_F(HealthTest, ConfiguredDiskThatIsNotOpenIsAProblem) {
   config_.storage_servers[2].disks.push_back({.path = "/dev/second"});
   EXPECT_EQ(DescribeField("health"), R"("degraded")");
   EXPECT_THAT(DescribeField("problems"), HasSubstr("/dev/second on storage server 2 is offline"));
+}
+
+TEST_F(HealthTest, PartitionsAreListedAsTheirDriveAndNotAsItsReplacement) {
+  const auto add_partition = [&](uint32_t partition_index, bool is_up) {
+    DiskInfo disk = status_.map.disks[2];
+    disk.id = DiskId{static_cast<uint32_t>(status_.disks.size())};
+    disk.slot = MakeSlot(0, partition_index);
+    disk.is_up = is_up;
+    status_.map.disks.push_back(disk);
+    status_.disks.push_back({.disk = disk.id, .free_bytes = kMiB, .heartbeat_age = 0s});
+  };
+  status_.map.disks[2].is_up = false;
+  add_partition(1, /*is_up=*/false);
+  add_partition(1, /*is_up=*/true);
+  add_partition(0, /*is_up=*/true);
+  Json health = DescribeHealth(config_, status_, shards_);
+  ASSERT_EQ(health["disks"].size(), 4);
+  EXPECT_EQ(FormatJson(health["disks"][2]["partition_ids"]), "[2,3]");
+  EXPECT_EQ(FormatJson(health["disks"][3]["partition_ids"]), "[5,4]");
+  EXPECT_EQ(health["disks"][3]["capacity_bytes"], 2 * kGiB);
+  EXPECT_EQ(health["disks"][3]["free_bytes"], 2 * kMiB);
+  EXPECT_EQ(health["pools"][0]["disk_count"], 4);
+  EXPECT_EQ(health["pools"][0]["up_disk_count"], 3);
+
+  status_.map.disks[4].is_up = false;
+  EXPECT_EQ(DescribeHealth(config_, status_, shards_)["disks"][3]["is_up"], false);
 }
 
 TEST_F(HealthTest, CopiesInOneFailureDomainAreOneCopy) {

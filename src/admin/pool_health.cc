@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "admin/drives.h"
 #include "common/parse.h"
 #include "protocol/pools.h"
 
@@ -13,6 +14,15 @@ Json DescribePool(const ClusterStatus& status, PoolId pool) {
   const ClusterMap& map = status.map;
   uint64_t disk_count = 0;
   uint64_t up_disk_count = 0;
+  for (std::vector<DiskId>& ids : ListDrives(map)) {
+    std::erase_if(ids, [&](DiskId id) {
+      return map.disks[id.value].pool != pool || map.disks[id.value].mode == DiskMode::kRemoved;
+    });
+    if (ids.empty()) continue;
+    ++disk_count;
+    up_disk_count += std::ranges::all_of(ids, [&](DiskId id) { return map.disks[id.value].is_up; }) ? 1 : 0;
+  }
+  uint64_t up_partition_count = 0;
   uint64_t capacity_bytes = 0;
   uint64_t free_bytes = 0;
   double utilization = 0;
@@ -20,11 +30,10 @@ Json DescribePool(const ClusterStatus& status, PoolId pool) {
   for (size_t index = 0; index < std::min(map.disks.size(), status.disks.size()); ++index) {
     const DiskInfo& disk = map.disks[index];
     if (disk.pool != pool || disk.mode == DiskMode::kRemoved) continue;
-    ++disk_count;
     capacity_bytes += disk.capacity_bytes;
     if (!disk.is_up) continue;
     const DiskHealth& health = status.disks[index];
-    ++up_disk_count;
+    ++up_partition_count;
     free_bytes += disk.IsPlaceable() ? health.free_bytes : 0;
     utilization += health.load.utilization;
     spilling_jobs.insert(health.spilling_jobs.begin(), health.spilling_jobs.end());
@@ -41,7 +50,7 @@ Json DescribePool(const ClusterStatus& status, PoolId pool) {
           {"up_disk_count", up_disk_count},
           {"capacity_bytes", capacity_bytes},
           {"free_bytes", free_bytes},
-          {"utilization", utilization / static_cast<double>(std::max<uint64_t>(up_disk_count, 1))},
+          {"utilization", utilization / static_cast<double>(std::max<uint64_t>(up_partition_count, 1))},
           {"group_count", std::ranges::count(map.groups, pool, &GroupInfo::pool)},
           {"spilling_job_count", spilling_jobs.size()}};
 }

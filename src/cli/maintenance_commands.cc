@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "admin/checker.h"
+#include "admin/drives.h"
 #include "admin/group_contents.h"
 #include "admin/health.h"
 #include "cli/commands.h"
@@ -198,14 +199,18 @@ Result<void> Rebalance(AdminClient& client, const MaintenanceArguments& argument
   return {};
 }
 
+// DISK stands for all partitions of its drive.
 Result<std::vector<DiskId>> SelectDisks(const ClusterMap& map, const MaintenanceArguments& arguments) {
   if (arguments.disk.has_value() == arguments.server.has_value())
     return MakeError(ErrorCode::kInvalidArgument, "give either DISK or --server");
   std::vector<DiskId> disks;
-  for (const DiskInfo& disk : map.disks) {
-    if (disk.mode != DiskMode::kRemoved &&
-        (disk.id.value == arguments.disk || disk.server.value == arguments.server))
-      disks.push_back(disk.id);
+  for (const std::vector<DiskId>& drive : ListDrives(map)) {
+    const bool is_named = arguments.disk && std::ranges::count(drive, DiskId{*arguments.disk}) != 0;
+    for (const DiskId id : drive) {
+      const DiskInfo& disk = map.disks[id.value];
+      if (disk.mode != DiskMode::kRemoved && (is_named || disk.server.value == arguments.server))
+        disks.push_back(id);
+    }
   }
   if (!disks.empty()) return disks;
   return MakeError(ErrorCode::kNotFound, "{} {} is not in use; see fairfs df",

@@ -12,6 +12,7 @@
 #include "cluster/consensus_state.h"
 #include "common/escape_text.h"
 #include "common/parse.h"
+#include "common/shard_assignment.h"
 #include "metadata/backup.h"
 
 namespace fairfs {
@@ -37,19 +38,22 @@ Result<std::vector<DiskId>> ListConfiguredDisks(const ClusterConfig& config, con
   for (uint32_t server = 0; server < config.storage_servers.size(); ++server) {
     if (std::ranges::count(drained_servers, std::to_string(server)) != 0) continue;
     const std::vector<DiskConfig>& disks = config.storage_servers[server].disks;
-    for (uint32_t slot = 0; slot < disks.size(); ++slot) {
-      const auto disk = std::ranges::find_if(status.map.disks, [&](const DiskInfo& info) {
-        return info.server.value == server && info.slot == slot && info.is_up &&
-               status.disks.at(info.id.value).heartbeat_age;
-      });
-      if (disk == status.map.disks.end()) {
-        return MakeError(ErrorCode::kUnavailable,
-                         "{0} on storage server {1} is offline or refused (see `fairfs status`); start it, "
-                         "or pass --drained-server {1} if the "
-                         "server has been drained, or --force if the disk is permanently lost",
-                         disks[slot].path, server);
+    for (uint32_t disk_index = 0; disk_index < disks.size(); ++disk_index) {
+      for (uint32_t index = 0, partition_count = 1; index < partition_count; ++index) {
+        const auto disk = std::ranges::find_if(status.map.disks, [&](const DiskInfo& info) {
+          return info.server.value == server && info.slot == MakeSlot(disk_index, index) && info.is_up &&
+                 status.disks.at(info.id.value).heartbeat_age;
+        });
+        if (disk == status.map.disks.end()) {
+          return MakeError(ErrorCode::kUnavailable,
+                           "{0} on storage server {1} is offline or refused (see `fairfs status`); start it, "
+                           "or pass --drained-server {1} if the "
+                           "server has been drained, or --force if the disk is permanently lost",
+                           disks[disk_index].path, server);
+        }
+        partition_count = status.disks.at(disk->id.value).partition_count;
+        ids.push_back(disk->id);
       }
-      ids.push_back(disk->id);
     }
   }
   if (ids.empty())

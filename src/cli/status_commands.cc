@@ -99,8 +99,8 @@ Result<void> ShowSpace(AdminClient& client, const StatusArguments& arguments) {
   fmt::print(kRow, "DISK", "SERVER", "STATE", "SIZE", "FREE", "USE", "PATH");
   for (const Json& disk : health["disks"]) {
     if (disk["mode"] == "removed") continue;
-    print_row(disk["id"].dump(), disk["server"].dump(),
-              disk["is_up"] ? disk["mode"].get<std::string>() : "down", disk,
+    print_row(fmt::to_string(fmt::join(disk["partition_ids"].get<std::vector<uint32_t>>(), ",")),
+              disk["server"].dump(), disk["is_up"] ? disk["mode"].get<std::string>() : "down", disk,
               EscapeField(disk["path"]) +
                   (health["pools"].size() > 1 ? " (" + EscapeField(disk["pool"]) + ")" : ""));
   }

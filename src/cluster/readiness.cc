@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "common/shard_assignment.h"
 #include "replication/attachment.h"
 #include "replication/group_recovery.h"
 
@@ -27,25 +28,28 @@ bool HasPendingMerge(const ClusterMap& map, const GroupInfo& group) {
 
 Result<void> CheckDisksUp(const ClusterConfig& config, const ClusterStatus& status,
                           std::span<const ServerId> servers, Duration max_heartbeat_age) {
-  std::map<std::pair<ServerId, uint32_t>, std::string> failures;  // Of the disks that have reported.
+  std::map<std::pair<ServerId, uint32_t>, const DiskHealth*> reports;  // By slot.
   for (size_t index = 0; index < std::min(status.disks.size(), status.map.disks.size()); ++index) {
     const DiskInfo& disk = status.map.disks[index];
     const DiskHealth& report = status.disks[index];
     if (report.heartbeat_age.value_or(Duration::max()) > max_heartbeat_age) continue;
     if (disk.is_up || disk.mode == DiskMode::kRemoved || !report.failure.empty()) {
-      failures[{disk.server, disk.slot}] = report.failure;
+      reports[{disk.server, disk.slot}] = &report;
     }
   }
   std::vector<std::string> warnings;
   for (const ServerId server : servers) {
     const std::vector<DiskConfig>& disks = config.storage_servers[server.value].disks;
-    for (uint32_t slot = 0; slot < disks.size(); ++slot) {
-      const auto failure = failures.find({server, slot});
-      if (failure == failures.end()) {
-        return MakeError(ErrorCode::kUnavailable, "disk {} of storage server {} is not up", disks[slot].path,
-                         server);
+    for (uint32_t disk_index = 0; disk_index < disks.size(); ++disk_index) {
+      const std::string& path = disks[disk_index].path;
+      for (uint32_t index = 0, partition_count = 1; index < partition_count; ++index) {
+        const auto report = reports.find({server, MakeSlot(disk_index, index)});
+        if (report == reports.end())
+          return MakeError(ErrorCode::kUnavailable, "disk {} of storage server {} is not up", path, server);
+        partition_count = report->second->partition_count;
+        if (!report->second->failure.empty())
+          warnings.push_back(path + " is offline: " + report->second->failure);
       }
-      if (!failure->second.empty()) warnings.push_back(disks[slot].path + " is offline: " + failure->second);
     }
   }
   for (const std::string& warning : warnings) spdlog::warn("{}", warning);

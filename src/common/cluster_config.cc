@@ -104,7 +104,7 @@ class ConfigReader {
     }
     if (server.disks.empty()) table.Reject("disks", "expected at least one disk, also for a drained server");
     server.shard_count = ComputeDefaultShardCount(server.disks);
-    table.ReadInteger("shard_count", server.shard_count, 1, static_cast<int64_t>(server.disks.size()));
+    table.ReadInteger("shard_count", server.shard_count, 1, std::ssize(ListSlots(server.disks)));
     table.ReadStringList("shard_hosts", server.shard_hosts);
     for (std::string& host : server.shard_hosts) absl::AsciiStrToLower(&host);
     if (server.shard_hosts.size() > server.shard_count ||
@@ -137,6 +137,7 @@ class ConfigReader {
     table.ReadBool("sparse", disk.is_sparse);
     if (table.Contains("model")) disk.model = ReadDiskModelConfig(table.GetTable("model"));
     if (table.Contains("pool")) disk.pool = ReadPoolName(table);
+    table.ReadInteger("partition_count", disk.partition_count, 1, kMaxPartitionCount);
     return disk;
   }
 
@@ -249,6 +250,7 @@ std::string FormatStorageServer(const StorageServerConfig& server, const std::st
     if (disk.size != 0) text += fmt::format(", size = {}", disk.size);
     if (disk.is_sparse) text += ", sparse = true";
     if (!disk.pool.empty()) text += ", pool = " + QuoteTomlString(disk.pool);
+    if (disk.partition_count != 0) text += fmt::format(", partition_count = {}", disk.partition_count);
     if (disk.model) {
       text += fmt::format(
           ", model = {{ bandwidth_mib_s = {}, seek_ms = {}, flush_ms = {}, rotation_ms = {}{} }}",

@@ -15,6 +15,7 @@ class TomlTable;
 
 inline constexpr uint32_t kMaxServerCount = 4096;
 inline constexpr uint32_t kMaxDisksPerServer = 256;
+inline constexpr uint32_t kMaxPartitionCount = 8;  // Of one disk.
 inline constexpr const char* kDefaultKeyFileName = "cluster.key";
 inline constexpr uint32_t kMaxReplicatedServerCount = 9;  // Of etcd members, and of metadata servers.
 // A weekly scrub would read more of a large hard disk in a year than it is rated for.
@@ -55,13 +56,14 @@ struct DiskConfig {
   bool is_sparse = false;  // Whether that file allocates its space only as it is written.
   std::optional<DiskModelConfig> model;
   std::string pool;  // If empty, a new disk joins the first pool of its kind, and a known one keeps its pool.
+  uint32_t partition_count = 0;  // For a blank disk. 0 means the default; see GetPartitionCount.
 };
 
 struct StorageServerConfig {
   std::string host;
   uint16_t port = 0;  // Shard i listens on `port` + i.
   std::string rack;
-  uint32_t shard_count = 1;  // At most the number of disks.
+  uint32_t shard_count = 1;  // At most the number of partitions.
   std::vector<DiskConfig> disks;
   std::vector<std::string>
       shard_hosts;  // Unless it is empty, the shards take these in turn in place of `host`.

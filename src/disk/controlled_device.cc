@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <mutex>
 
 namespace fairfs {
 namespace {
@@ -47,21 +48,73 @@ Result<std::shared_ptr<ControlBlock>> MapControlBlock(const std::string& disk_pa
                                        [](ControlBlock* block) { munmap(block, sizeof(ControlBlock)); });
 }
 
-class ControlledDevice final : public BlockDevice {
+}  // namespace
+
+class ControlledDisk {
  public:
-  ControlledDevice(EventLoop& loop, std::unique_ptr<BlockDevice> device, const DiskModel& model,
-                   std::shared_ptr<ControlBlock> control)
-      : control_(std::move(control)), device_(loop, std::move(device), model) {
+  ControlledDisk(std::shared_ptr<ControlBlock> control, const DiskModel& model, uint64_t size)
+      : control_(std::move(control)), timeline_(std::make_shared<DiskTimeline>(model, size)) {
     control_->flush_count = control_->read_bytes = control_->write_bytes = 0;
     SynchronizeModel();
   }
+
+  void RecordRead(uint64_t length) {
+    SynchronizeModel();
+    control_->read_bytes += length;
+  }
+
+  void RecordWrite(uint64_t offset, uint64_t length) {
+    SynchronizeModel();
+    const std::lock_guard lock(mutex_);
+    control_->write_bytes += length;
+    // The order of these stores keeps the list valid if the process is killed between any two.
+    const uint64_t number = control_->write_count;
+    if (number - control_->first_unflushed >= ControlBlock::kMaxUnflushedCount) ++control_->first_unflushed;
+    control_->ranges[number % ControlBlock::kMaxUnflushedCount] = {offset, length};
+    control_->write_count = number + 1;
+  }
+
+  // Returns the argument for RecordFlushEnd. As on a drive, a flush covers the writes of all partitions.
+  uint64_t RecordFlushStart() {
+    SynchronizeModel();
+    ++control_->flush_count;
+    return control_->write_count;
+  }
+
+  void RecordFlushEnd(uint64_t write_count) {
+    const std::lock_guard lock(mutex_);
+    control_->first_unflushed = std::max(control_->first_unflushed.load(), write_count);
+  }
+
+  const std::shared_ptr<DiskTimeline>& timeline() const { return timeline_; }
+
+ private:
+  void SynchronizeModel() {
+    const double factor = control_->slow_factor;
+    timeline_->SetSlowFactor(factor > 0 && factor <= kMaxSlowFactor ? factor : 1);
+    control_->busy_ns.store(timeline_->busy_time().count(), std::memory_order_relaxed);
+    control_->seek_count.store(timeline_->seek_count(), std::memory_order_relaxed);
+  }
+
+  const std::shared_ptr<ControlBlock> control_;
+  const std::shared_ptr<DiskTimeline> timeline_;
+  std::mutex mutex_;  // Guards the changes of the list of unflushed writes.
+};
+
+namespace {
+
+class ControlledDevice final : public BlockDevice {
+ public:
+  ControlledDevice(EventLoop& loop, std::shared_ptr<ControlledDisk> disk, const DiskPartition& partition)
+      : disk_(std::move(disk)),
+        partition_offset_(partition.offset),
+        device_(loop, CreateUringDevice(loop, partition), disk_->timeline(), partition.offset) {}
 
   uint64_t GetSize() const override { return device_.GetSize(); }
   bool IsTailBlank() const override { return device_.IsTailBlank(); }
 
   void Read(uint64_t offset, uint64_t length, Callback<Buffer> done) override {
-    SynchronizeModel();
-    control_->read_bytes += length;
+    disk_->RecordRead(length);
     device_.Read(offset, length, std::move(done));
   }
 
@@ -76,46 +129,34 @@ class ControlledDevice final : public BlockDevice {
   }
 
   void Flush(Callback<void> done) override {
-    SynchronizeModel();
-    ++control_->flush_count;
     device_.Flush(
-        [this, count = control_->write_count.load(), done = std::move(done)](Result<void> result) mutable {
-          if (result) control_->first_unflushed = std::max(control_->first_unflushed.load(), count);
+        [this, count = disk_->RecordFlushStart(), done = std::move(done)](Result<void> result) mutable {
+          if (result) disk_->RecordFlushEnd(count);
           done(std::move(result));
         });
   }
 
  private:
   void RecordWrite(uint64_t offset, uint64_t length) {
-    SynchronizeModel();
-    control_->write_bytes += length;
-    if (!IsValidBlockRange(offset, length, GetSize())) return;
-    // The order of these stores keeps the list valid if the process is killed between any two.
-    const uint64_t number = control_->write_count;
-    if (number - control_->first_unflushed >= ControlBlock::kMaxUnflushedCount) ++control_->first_unflushed;
-    control_->ranges[number % ControlBlock::kMaxUnflushedCount] = {offset, length};
-    control_->write_count = number + 1;
+    if (IsValidBlockRange(offset, length, GetSize())) disk_->RecordWrite(partition_offset_ + offset, length);
   }
 
-  void SynchronizeModel() {
-    const double factor = control_->slow_factor;
-    device_.SetSlowFactor(factor > 0 && factor <= kMaxSlowFactor ? factor : 1);
-    control_->busy_ns.store(device_.busy_time().count(), std::memory_order_relaxed);
-    control_->seek_count.store(device_.seek_count(), std::memory_order_relaxed);
-  }
-
-  std::shared_ptr<ControlBlock> control_;
+  const std::shared_ptr<ControlledDisk> disk_;
+  const uint64_t partition_offset_;
   ModelledDevice device_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<BlockDevice>> OpenControlledDevice(EventLoop& loop, DiskFile file,
-                                                          const DiskModel& model) {
+Result<std::shared_ptr<ControlledDisk>> OpenControlledDisk(const DiskFile& file, const DiskModel& model) {
   Result<std::shared_ptr<ControlBlock>> control = MapControlBlock(file.path, O_CREAT);
   if (!control) return ForwardError(control);
-  return std::make_unique<ControlledDevice>(loop, CreateUringDevice(loop, std::move(file)), model,
-                                            std::move(*control));
+  return std::make_shared<ControlledDisk>(std::move(*control), model, file.size);
+}
+
+std::unique_ptr<BlockDevice> CreateControlledDevice(EventLoop& loop, std::shared_ptr<ControlledDisk> disk,
+                                                    const DiskPartition& partition) {
+  return std::make_unique<ControlledDevice>(loop, std::move(disk), partition);
 }
 
 Result<void> SetDiskSlowFactor(const std::string& disk_path, double factor) {

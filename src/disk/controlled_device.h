@@ -11,11 +11,15 @@ namespace fairfs {
 
 inline constexpr std::string_view kControlFileSuffix = ".control";
 
-// The device runs on `loop`, and must be destroyed before it.
-Result<std::unique_ptr<BlockDevice>> OpenControlledDevice(EventLoop& loop, DiskFile file,
-                                                          const DiskModel& model);
+// The state that the partitions of one disk share. Thread-safe.
+class ControlledDisk;
 
-// The functions below return kNotFound if the disk has never been opened with OpenControlledDevice.
+Result<std::shared_ptr<ControlledDisk>> OpenControlledDisk(const DiskFile& file, const DiskModel& model);
+// The device runs on `loop`, and must be destroyed before it.
+std::unique_ptr<BlockDevice> CreateControlledDevice(EventLoop& loop, std::shared_ptr<ControlledDisk> disk,
+                                                    const DiskPartition& partition);
+
+// The functions below return kNotFound if the disk has never been opened with OpenControlledDisk.
 
 // Multiplies the time of the disk's later operations by `factor`, also across restarts of its server.
 Result<void> SetDiskSlowFactor(const std::string& disk_path, double factor);

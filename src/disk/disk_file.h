@@ -1,6 +1,7 @@
 // Opens or creates the file or block device of a disk.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string>
 
@@ -25,6 +26,8 @@ struct DiskFile {
   std::unique_ptr<MappedFile> mapping;  // Only for an allocated file in memory.
   bool is_tail_blank = true;            // See BlockDevice::IsTailBlank.
   bool is_in_memory = false;
+  // For all partitions, because the kernel reports lost writes to only one of them.
+  std::unique_ptr<std::atomic<bool>> has_failed_flush = std::make_unique<std::atomic<bool>>();
 };
 
 // The part of opening a device that may block. Thread-safe.

@@ -6,8 +6,8 @@
 #include <array>
 #include <cstring>
 
-#ifdef __SSE2__
-#include <emmintrin.h>
+#ifdef __x86_64__
+#include <immintrin.h>
 #endif
 
 namespace fairfs {
@@ -15,20 +15,27 @@ namespace {
 
 constexpr size_t kCacheLineSize = 64;
 
+#ifdef __x86_64__
+// Like a disk's DMA, non-temporal stores neither read the destination nor evict anything from the cache.
+[[gnu::target("avx")]] void StreamVectors(char* destination, std::string_view source) {
+  const auto* input = reinterpret_cast<const __m256i*>(source.data());
+  auto* output = reinterpret_cast<__m256i*>(destination);
+#pragma GCC unroll 4
+  for (size_t index = 0, count = source.size() / sizeof(__m256i); index < count; ++index) {
+    _mm256_stream_si256(output + index, _mm256_loadu_si256(input + index));
+  }
+}
+#endif
+
 // Copies whole cache lines to the aligned `destination`, and returns their end.
 char* StreamLines(char* destination, std::string_view source) {
-#ifdef __SSE2__
-  // Like a disk's DMA, non-temporal stores neither read the destination nor evict anything from the cache.
-  const auto* input = reinterpret_cast<const __m128i*>(source.data());
-  auto* output = reinterpret_cast<__m128i*>(destination);
-#pragma GCC unroll 4
-  for (size_t index = 0, count = source.size() / sizeof(__m128i); index < count; ++index) {
-    _mm_stream_si128(output + index, _mm_loadu_si128(input + index));
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx")) {
+    StreamVectors(destination, source);
+    return destination + source.size();
   }
-#else
-  source.copy(destination, source.size());
 #endif
-  return destination + source.size();
+  return destination + source.copy(destination, source.size());
 }
 
 }  // namespace
@@ -65,7 +72,7 @@ void MappedFile::Write(uint64_t offset, std::span<const Buffer> parts) const {
     destination = StreamLines(destination, source.substr(0, source.size() - line_size));
     source.copy(line.data(), line_size, source.size() - line_size);
   }
-#ifdef __SSE2__
+#ifdef __x86_64__
   _mm_sfence();
 #endif
 }

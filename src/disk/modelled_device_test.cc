@@ -47,6 +47,19 @@ TEST_F(ModelledDeviceTest, StreamsAtReferenceBandwidth) {
   EXPECT_NEAR(TimeAccesses(device_, DiskOperation::kWrite, 0, 256 * kKiB, 64, 256 * kKiB), 125, 0.01);
 }
 
+TEST_F(ModelledDeviceTest, PartitionsShareTheBandwidthAndTheFlushes) {
+  const auto timeline = std::make_shared<DiskTimeline>(
+      DiskModel{1000 * kMiB, /*seek_time=*/2ms, /*flush_time=*/3ms, 0ms, /*read_concurrency=*/8}, 2 * kTiB);
+  ModelledDevice first(executor_, memory_, timeline, 0);
+  ModelledDevice second(executor_, memory_, timeline, kTiB);
+  EXPECT_NEAR(TimeAccesses(second, DiskOperation::kWrite, 0, kMiB), 2 + 1, 0.05);
+  first.Write(0, Buffer::CopyFrom(std::string(10 * kMiB, '\0')), [](const Result<void>&) {});
+  // Its access time passes during the other write.
+  EXPECT_NEAR(TimeAccesses(second, DiskOperation::kWrite, kMiB, kMiB), 2 + 10 + 1, 0.05);
+  first.Flush([](const Result<void>&) {});
+  EXPECT_NEAR(TimeAccesses(second, DiskOperation::kFlush, 0, 0), 3 + 3, 0.05);
+}
+
 TEST_F(ModelledDeviceTest, FlashServesReadsConcurrentlyAndSharesItsBandwidth) {
   ModelledDevice flash(executor_, memory_,
                        {1000 * kMiB, /*seek_time=*/1ms, 1ms, 0ms, /*read_concurrency=*/8});

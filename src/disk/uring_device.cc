@@ -11,6 +11,7 @@
 
 #include "common/lifetime.h"
 #include "common/thread_pool.h"
+#include "rpc/reactor.h"
 
 namespace fairfs {
 namespace {
@@ -18,13 +19,6 @@ namespace {
 constexpr unsigned kRingSize = 256;
 // Threads start on demand. Without io_uring, they are the queue depth of the disk.
 constexpr size_t kMaxBlockingThreadCount = 32;
-constexpr size_t kMaxCopyThreadCount = 2;
-
-// Copies leave the loop's thread on a disk that is faster than any hard disk, unless they take little longer
-// than the hand-over (journal/flash-data-path.md).
-constexpr uint64_t kMinOffloadedLength = 384 * kKiB;
-constexpr double kMinOffloadedBytesPerSecond = 400 * kMiB;
-constexpr Duration kRateInterval = 50ms;
 
 enum class Kind : uint8_t { kRead, kWrite, kFlush };
 
@@ -71,7 +65,7 @@ int ExecuteTransfer(int descriptor, const MappedFile* mapping, Transfer transfer
 
 class UringDevice final : public BlockDevice {
  public:
-  UringDevice(EventLoop& loop, DiskFile file) : loop_(loop), file_(std::move(file)) {
+  UringDevice(EventLoop& loop, DiskPartition partition) : loop_(loop), partition_(std::move(partition)) {
     // io_uring hands every tmpfs request to a kernel thread, which costs more than the copy itself.
     if (file_.is_in_memory) return;
     if (const int result = io_uring_queue_init(kRingSize, &ring_.emplace(), 0); result < 0) {
@@ -98,18 +92,19 @@ class UringDevice final : public BlockDevice {
     io_uring_queue_exit(&*ring_);
   }
 
-  uint64_t GetSize() const override { return file_.size; }
-  bool IsTailBlank() const override { return file_.is_tail_blank; }
+  uint64_t GetSize() const override { return partition_.size; }
+  bool IsTailBlank() const override { return partition_.size != file_.size || file_.is_tail_blank; }
 
   void Read(uint64_t offset, uint64_t length, Callback<Buffer> done) override {
-    Result<void> checked = CheckBlockRange(offset, length, file_.size);
+    Result<void> checked = CheckBlockRange(offset, length, GetSize());
     Buffer data = Buffer::Allocate(checked ? length : 0);
     Callback<void> on_read = [data, done = std::move(done)](Result<void> result) mutable {
       if (!result) return done(ForwardError(result));
       done(std::move(data));
     };
     if (!checked) return PostResult(std::move(on_read), std::move(checked));
-    QueueOperation({{Kind::kRead, offset, data}, length, ++last_sequence_, std::move(on_read)});
+    QueueOperation(
+        {{Kind::kRead, partition_.offset + offset, data}, length, ++last_sequence_, std::move(on_read)});
   }
 
   void Write(uint64_t offset, Buffer data, Callback<void> done) override {
@@ -142,8 +137,9 @@ class UringDevice final : public BlockDevice {
 
   void QueueWrite(Transfer transfer, Callback<void> done) {
     const uint64_t length = transfer.data.size() + GetTotalSize(transfer.parts);
-    if (Result<void> checked = CheckBlockRange(transfer.offset, length, file_.size); !checked)
+    if (Result<void> checked = CheckBlockRange(transfer.offset, length, GetSize()); !checked)
       return PostResult(std::move(done), std::move(checked));
+    transfer.offset += partition_.offset;
     incomplete_writes_.insert(++last_sequence_);
     QueueOperation({std::move(transfer), length, last_sequence_, std::move(done)});
   }
@@ -158,29 +154,31 @@ class UringDevice final : public BlockDevice {
   }
 
   void QueueOperation(Operation operation) {
-    interval_bytes_ += operation.length;
     queued_.push_back(std::move(operation));
     ScheduleSubmission();
   }
 
   void ScheduleSubmission() {
     if (std::exchange(is_submission_scheduled_, true)) return;
-    loop_.Post(lifetime_.Guard([this] {
+    Task submit = lifetime_.Guard([this] {
       is_submission_scheduled_ = false;
       SubmitOperations();
-    }));
+    });
+    // The copies of the data follow this turn's sends, for which other servers and clients wait.
+    static_cast<Reactor&>(loop_).PostAtTurnEnd(std::move(submit));
   }
 
   void SubmitOperations() {
-    UpdateRate();
     // Operations that the callbacks queue wait for the next task.
     for (size_t count = queued_.size(); count > 0 && ring_operations_.size() < kRingSize; --count) {
       Operation operation = std::move(queued_.front());
       queued_.pop_front();
-      if (NeedsThread(operation)) {
-        SubmitToThread(std::move(operation));
-      } else if (ring_) {
+      if (ring_) {
         AddToRing(std::move(operation));
+      } else if (!file_.is_in_memory) {
+        // The loop's thread never waits for the disk, because it also sends heartbeats and serves other
+        // disks.
+        SubmitToThread(std::move(operation));
       } else {
         const int error_number =
             operation.transfer.kind == Kind::kFlush
@@ -195,21 +193,6 @@ class UringDevice final : public BlockDevice {
     if (io_uring_sq_ready(&*ring_) != 0) ScheduleSubmission();
   }
 
-  void UpdateRate() {
-    const TimePoint now = loop_.GetTime();
-    if (now - interval_start_time_ < kRateInterval) return;
-    const double seconds = ConvertToSeconds(now - std::exchange(interval_start_time_, now));
-    bytes_per_s_ = static_cast<double>(std::exchange(interval_bytes_, 0)) / seconds;
-  }
-
-  bool NeedsThread(const Operation& operation) const {
-    // The loop's thread never waits for the disk, because it also sends heartbeats and serves other disks.
-    if (!ring_ && !file_.is_in_memory) return true;
-    const bool needs_copy = file_.is_in_memory || !operation.transfer.parts.empty();
-    return needs_copy && operation.length >= kMinOffloadedLength &&
-           bytes_per_s_ >= kMinOffloadedBytesPerSecond;
-  }
-
   // Unlike the mapping, system calls report a truncated file as an error.
   const MappedFile* FindMapping() const {
     const bool is_whole =
@@ -218,17 +201,17 @@ class UringDevice final : public BlockDevice {
   }
 
   void SubmitToThread(Operation operation) {
-    if (!threads_) threads_.emplace(file_.is_in_memory ? kMaxCopyThreadCount : kMaxBlockingThreadCount);
+    if (!threads_) threads_.emplace(kMaxBlockingThreadCount);
     const uint64_t sequence = operation.sequence;
     auto complete = lifetime_.Guard([this, sequence](int error_number) {
       CompleteOperation(std::move(thread_operations_.extract(sequence).mapped()), error_number);
     });
-    threads_->Post([this, transfer = std::move(operation.transfer),
-                    complete = std::move(complete)]() mutable {
-      const int error_number = ExecuteTransfer(file_.descriptor.get(), FindMapping(), std::move(transfer));
-      loop_.PostFromAnyThread(
-          [error_number, complete = std::move(complete)]() mutable { complete(error_number); });
-    });
+    threads_->Post(
+        [this, transfer = std::move(operation.transfer), complete = std::move(complete)]() mutable {
+          const int error_number = ExecuteWithSystemCalls(file_.descriptor.get(), std::move(transfer));
+          loop_.PostFromAnyThread(
+              [error_number, complete = std::move(complete)]() mutable { complete(error_number); });
+        });
     thread_operations_.emplace(sequence, std::move(operation));
   }
 
@@ -271,6 +254,7 @@ class UringDevice final : public BlockDevice {
   void CompleteOperation(Operation operation, int error_number) {
     const Kind kind = operation.transfer.kind;
     if (error_number != 0) RecordFailure(operation, error_number);
+    if (kind == Kind::kFlush && !flush_error_ && *file_.has_failed_flush) RecordFailure(operation, EIO);
     if (kind == Kind::kFlush && flush_error_) operation.error = flush_error_;
     if (kind == Kind::kWrite) {
       incomplete_writes_.erase(operation.sequence);
@@ -289,7 +273,10 @@ class UringDevice final : public BlockDevice {
                                                   operation.transfer.offset, operation.length))
             .value();
     if (error_number != ENOSPC) operation.error->code = ErrorCode::kIoError;
-    if (kind == Kind::kFlush) flush_error_ = operation.error;
+    if (kind == Kind::kFlush) {
+      flush_error_ = operation.error;
+      *file_.has_failed_flush = true;
+    }
     if (kind != Kind::kWrite) return;
     for (Operation& flush : waiting_flushes_) {
       if (flush.sequence > operation.sequence) flush.error = operation.error;
@@ -297,7 +284,8 @@ class UringDevice final : public BlockDevice {
   }
 
   EventLoop& loop_;
-  const DiskFile file_;
+  const DiskPartition partition_;
+  const DiskFile& file_ = *partition_.file;
   std::optional<io_uring> ring_;  // Empty for a file in memory, and where io_uring is disabled.
   std::optional<ThreadPool> threads_;
   uint64_t last_sequence_ = 0;
@@ -308,22 +296,19 @@ class UringDevice final : public BlockDevice {
   absl::btree_set<uint64_t> incomplete_writes_;
   std::optional<Error> flush_error_;
   bool is_submission_scheduled_ = false;
-  TimePoint interval_start_time_ = loop_.GetTime();
-  uint64_t interval_bytes_ = 0;
-  double bytes_per_s_ = 0;  // In the previous interval.
   Lifetime lifetime_;
 };
 
 }  // namespace
 
-std::unique_ptr<BlockDevice> CreateUringDevice(EventLoop& loop, DiskFile file) {
-  return std::make_unique<UringDevice>(loop, std::move(file));
+std::unique_ptr<BlockDevice> CreateUringDevice(EventLoop& loop, DiskPartition partition) {
+  return std::make_unique<UringDevice>(loop, std::move(partition));
 }
 
 Result<std::unique_ptr<BlockDevice>> OpenUringDevice(EventLoop& loop, const DiskFileOptions& options) {
   Result<DiskFile> file = PrepareDiskFile(options);
   if (!file) return ForwardError(file);
-  return CreateUringDevice(loop, std::move(*file));
+  return CreateUringDevice(loop, MakeSinglePartition(std::move(*file)));
 }
 
 }  // namespace fairfs

@@ -29,7 +29,8 @@ class UringDeviceTest : public testing::TestWithParam<std::string> {
 
   void ReopenWithModel() {
     device_.reset();
-    device_ = OpenControlledDevice(*loop_, PrepareDiskFile(options_).value(), DiskModel{}).value();
+    const DiskPartition partition = MakeSinglePartition(PrepareDiskFile(options_).value());
+    device_ = CreateControlledDevice(*loop_, OpenControlledDisk(*partition.file, {}).value(), partition);
   }
   Result<void> Write(uint64_t offset, Buffer data) {
     return WaitForResult<void>(*loop_, [&](auto done) { device_->Write(offset, data, std::move(done)); });
@@ -67,7 +68,6 @@ TEST_P(UringDeviceTest, FlushCompletesAfterEveryEarlierWrite) {
   }
 }
 
-// The writes go on for long enough, and are large enough, for a fast disk to copy them on other threads.
 TEST_P(UringDeviceTest, GatheredWritesStoreTheConcatenationOfUnalignedParts) {
   constexpr uint64_t kWriteLength = 512 * kKiB;
   std::mt19937_64 random(1);

@@ -414,6 +414,7 @@ std::vector<DiskHealth> ClusterState::GetDiskHealth() const {
     health.load = report->load;
     health.failure = report->failure;
     health.spilling_jobs = report->spilling_jobs;
+    health.partition_count = report->partition_count;
     health.is_retired = report->is_retired;
     health.heartbeat_age = state_.executor().GetTime() - contact->second.time;
     health.job_table_version = contact->second.job_table_version;

@@ -89,6 +89,7 @@ struct DiskHealth {
   uint64_t job_table_version = 0;         // The version that the disk's shard has.
   bool is_retired = false;                // See DiskReport.
   std::vector<JobId> spilling_jobs;       // The same.
+  uint32_t partition_count = 1;           // The same.
 };
 
 struct MetadataServerStatus {

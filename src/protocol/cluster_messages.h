@@ -79,6 +79,7 @@ struct DiskReport {
   bool is_flash = false;
   ChunkReport chunks;
   std::vector<JobId> spilling_jobs;  // Sorted. See FlashShares.
+  uint32_t partition_count = 1;      // Of the drive; see MakeSlot.
 };
 
 // Storage shards refuse the client's writes of the file with kUnavailable. See metadata/writer_fences.h.

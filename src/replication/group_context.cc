@@ -64,20 +64,28 @@ Result<void> ValidateRange(uint64_t offset, uint64_t length) {
   return {};
 }
 
+Result<void> VerifyBlocks(uint64_t offset, std::string_view bytes, std::span<const uint32_t> checksums) {
+  if (checksums.size() != DivideRoundingUp(bytes.size(), kChecksumBlockSize)) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} payload bytes have {} checksums", bytes.size(),
+                     checksums.size());
+  }
+  for (size_t index = 0; index < checksums.size(); ++index) {
+    if (ComputeChecksum(bytes.substr(index * kChecksumBlockSize, kChecksumBlockSize)) != checksums[index])
+      return MakeError(ErrorCode::kUnavailable, "data at offset {} was damaged in transit", offset);
+  }
+  return {};
+}
+
 Result<void> VerifyPayload(const std::vector<Piece>& pieces, const Buffer& payload) {
   std::string_view remaining = payload.view();
   for (const Piece& piece : pieces) {
     if (piece.checksums.empty()) continue;
-    if (piece.extent.length > remaining.size() ||
-        piece.checksums.size() != DivideRoundingUp(piece.extent.length, kChecksumBlockSize)) {
-      return MakeError(ErrorCode::kInvalidArgument,
-                       "piece of length {} has {} payload bytes and {} checksums", piece.extent.length,
-                       remaining.size(), piece.checksums.size());
+    if (piece.extent.length > remaining.size()) {
+      return MakeError(ErrorCode::kInvalidArgument, "piece of length {} has {} payload bytes",
+                       piece.extent.length, remaining.size());
     }
-    if (ComputeBlockChecksums(remaining.substr(0, piece.extent.length)) != piece.checksums) {
-      return MakeError(ErrorCode::kUnavailable, "data at offset {} was damaged in transit",
-                       piece.extent.offset);
-    }
+    FAIRFS_RETURN_IF_ERROR(
+        VerifyBlocks(piece.extent.offset, remaining.substr(0, piece.extent.length), piece.checksums));
     remaining.remove_prefix(piece.extent.length);
   }
   if (remaining.empty()) return {};

@@ -107,5 +107,7 @@ Result<void> ValidateRange(uint64_t offset, uint64_t length);
 // Returns an error unless `payload` is the data of `pieces` and matches their checksums. A mismatch is
 // damage in transit, so the error is retryable.
 Result<void> VerifyPayload(const std::vector<Piece>& pieces, const Buffer& payload);
+// The same for the `bytes` of one piece at the file offset `offset`.
+Result<void> VerifyBlocks(uint64_t offset, std::string_view bytes, std::span<const uint32_t> checksums);
 
 }  // namespace fairfs

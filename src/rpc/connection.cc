@@ -31,41 +31,16 @@ Connection::Connection(Reactor& reactor, const TransportOptions& options, bool i
 
 Connection::~Connection() { reactor_.CancelTimer(connect_timer_); }
 
-bool Connection::WatchSocket(FileDescriptor socket) {
+void Connection::Attach(FileDescriptor socket) {
   auto watch = reactor_.CreateWatch(std::move(socket), [this](Readiness readiness) {
     const auto self = shared_from_this();
     readiness == Readiness::kReadable ? ReceiveFrames() : SendQueuedFrames();
   });
-  if (!watch) {
-    Close(watch.error());
-    return false;
-  }
+  if (!watch) return Close(watch.error());
   watch_ = std::move(*watch);
   watch_->SetInterest(Readiness::kReadable, true);
-  return true;
-}
-
-void Connection::Attach(FileDescriptor socket) {
-  if (!WatchSocket(std::move(socket))) return;
   if (options_.authenticator) return StartHandshake(*options_.authenticator);
   Establish({.is_server = true});
-}
-
-Connection::Stream Connection::ReleaseStream() {
-  is_closed_ = true;
-  return {std::exchange(watch_, nullptr)->ReleaseDescriptor(), std::move(decoder_),
-          std::exchange(send_queue_, {}), send_position_, unsent_bytes_};
-}
-
-void Connection::AdoptStream(Stream stream) {
-  if (!WatchSocket(std::move(stream.socket))) return;
-  is_established_ = true;
-  reactor_.CancelTimer(connect_timer_);
-  decoder_ = std::move(stream.decoder);
-  send_queue_ = std::move(stream.send_queue);
-  send_position_ = stream.send_position;
-  unsent_bytes_ = stream.unsent_bytes;
-  if (!send_queue_.empty()) ScheduleSend();
 }
 
 void Connection::Establish(Peer peer) {

@@ -12,25 +12,6 @@ namespace fairfs {
 // Must be owned by a shared_ptr. An idle connection holds no receive or send buffer.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  struct QueuedFrame {
-    EncodedFrameHeader header;
-    Frame frame;
-    bool is_detached = false;
-
-    size_t GetSize() const {
-      return header.size() + frame.message.body.size() + frame.message.payload.size();
-    }
-  };
-
-  // What an established connection takes to another thread.
-  struct Stream {
-    FileDescriptor socket;
-    FrameDecoder decoder;
-    std::deque<QueuedFrame> send_queue;
-    size_t send_position = 0;
-    size_t unsent_bytes = 0;
-  };
-
   // `options` must outlive the connection.
   Connection(Reactor& reactor, const TransportOptions& options, bool is_client);
   virtual ~Connection();
@@ -56,10 +37,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Starts to use the connected `socket`.
   void Attach(FileDescriptor socket);
-  // The connection then counts as closed, without a call of HandleClose.
-  Stream ReleaseStream();
-  // Replaces Attach and the handshake.
-  void AdoptStream(Stream stream);
   bool is_attached() const { return watch_ != nullptr; }
   void SetReceiving(bool is_receiving);
   FrameDecoder& decoder() { return decoder_; }
@@ -74,8 +51,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool WithdrawFrame(uint64_t call_id);
 
  private:
-  // Returns false if it has closed the connection.
-  bool WatchSocket(FileDescriptor socket);
+  struct QueuedFrame {
+    EncodedFrameHeader header;
+    Frame frame;
+    bool is_detached = false;
+
+    size_t GetSize() const {
+      return header.size() + frame.message.body.size() + frame.message.payload.size();
+    }
+  };
+
   void StartHandshake(const Authenticator& authenticator);
   void HandleHandshakeFrame(Frame frame);
   void HandleHandshakeStep(Result<std::string> output);

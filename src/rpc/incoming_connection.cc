@@ -1,65 +1,34 @@
 #include "rpc/incoming_connection.h"
 
 #include <algorithm>
+#include <iterator>
 
 namespace fairfs {
+namespace {
 
-std::shared_ptr<IncomingConnection> IncomingConnectionSet::AddConnection(std::shared_ptr<RequestSink> sink,
-                                                                         const RequestCheck& check) {
-  auto connection = std::make_shared<IncomingConnection>(reactor_, options_, *this, std::move(sink), check);
-  connections_.emplace(connection.get(), connection);
-  return connection;
-}
+constexpr Duration kMinGroupLookupInterval = 5s;
+constexpr Duration kMaxGroupLookupInterval = 10min;
 
-void IncomingConnectionSet::RemoveConnection(const IncomingConnection& connection) {
-  buffered_bytes_ -= connection.buffered_bytes();
-  connections_.erase(&connection);
-}
-
-void IncomingConnectionSet::AdjustBufferedBytes(int64_t difference) {
-  buffered_bytes_ += difference;
-  if (buffered_bytes_ <= options_.max_buffered_bytes) return;
-  // Closes the peers that have stalled for longest, and enough of them to make this scan rare.
-  std::vector<std::shared_ptr<IncomingConnection>> candidates;
-  for (const auto& [key, connection] : connections_) {
-    if (connection->buffered_bytes() != 0) candidates.push_back(connection);
-  }
-  std::ranges::sort(candidates, {}, &IncomingConnection::progress_time);
-  for (const auto& connection : candidates) {
-    if (buffered_bytes_ <= options_.max_buffered_bytes / 8 * 7) break;
-    connection->Close(MakeError(ErrorCode::kLimitExceeded,
-                                "it holds {} bytes, and the limit for all peers is {}",
-                                connection->buffered_bytes(), options_.max_buffered_bytes)
-                          .value());
-  }
-}
+}  // namespace
 
 IncomingConnection::IncomingConnection(Reactor& reactor, const TransportOptions& options,
-                                       IncomingConnectionSet& owner, std::shared_ptr<RequestSink> sink,
-                                       const RequestCheck& check)
+                                       ConnectionOwner& owner, RequestHandler& handler, Address peer_address)
     : Connection(reactor, options, /*is_client=*/false),
       owner_(owner),
-      sink_(std::move(sink)),
-      check_(check) {}
+      handler_(handler),
+      peer_address_(std::move(peer_address)) {}
 
 IncomingConnection::~IncomingConnection() { reactor().CancelTimer(stall_timer_); }
 
-IncomingConnection::SuspendedState IncomingConnection::Suspend() {
-  SuspendedState state{ReleaseStream(), request_count_, request_bytes_};
-  reactor().CancelTimer(stall_timer_);
-  owner_.RemoveConnection(*this);
-  return state;
-}
-
-void IncomingConnection::Resume(SuspendedState state) {
-  request_count_ = state.request_count;
-  request_bytes_ = state.request_bytes;
-  AdoptStream(std::move(state.stream));
-  if (!is_closed()) ApplyLimits();
-}
+void IncomingConnection::Start(FileDescriptor socket) { Attach(std::move(socket)); }
 
 void IncomingConnection::HandleEstablishment(Peer peer) {
-  if (const Result<void> admitted = sink_->AdmitPeer(std::move(peer)); !admitted) Close(admitted.error());
+  peer_ = std::move(peer);
+  if (!peer_.IsTrusted() && options().authenticator && options().authenticator->HasGroupLookup()) {
+    group_lookup_time_ = reactor().GetTime();
+    group_lookup_interval_ = kMinGroupLookupInterval;
+  }
+  if (const Result<void> admitted = owner_.AdmitPeer(*this); !admitted) Close(admitted.error());
 }
 
 void IncomingConnection::HandleFrame(Frame frame) {
@@ -67,15 +36,34 @@ void IncomingConnection::HandleFrame(Frame frame) {
     return Close(
         {ErrorCode::kProtocolError, fmt::format("unexpected frame kind {}", static_cast<int>(frame.kind))});
   }
-  const size_t size = GetRequestSize(frame.message);
+  if (group_lookup_time_ && reactor().GetTime() - *group_lookup_time_ >= group_lookup_interval_)
+    RefreshGroups();
+  const size_t size = frame.message.body.size() + frame.message.payload.size();
   ++request_count_;
   request_bytes_ += size;
-  if (const Result<void> checked = check_ ? check_(frame.message) : Result<void>(); checked) {
-    sink_->HandleRequest(frame.call_id, std::move(frame.message));
-  } else {
-    SendReply(frame.call_id, size, ForwardError(checked));
-  }
+  handler_(peer_, std::move(frame.message),
+           [connection = weak_from_this(), call_id = frame.call_id, size](Result<Message> reply) {
+             if (const auto self = connection.lock()) {
+               static_cast<IncomingConnection&>(*self).SendReply(call_id, size, std::move(reply));
+             }
+           });
   SetReceiving(IsWithinLimits());
+}
+
+// A lookup during an outage of the group database omits groups without an error. So this only adds groups.
+void IncomingConnection::RefreshGroups() {
+  group_lookup_time_.reset();
+  group_lookup_interval_ = std::min(2 * group_lookup_interval_, kMaxGroupLookupInterval);
+  reactor().RunInBackground([this, connection = weak_from_this(), authenticator = options().authenticator,
+                             uid = peer_.uid]() -> Task {
+    if (connection.expired()) return [] {};
+    return [this, connection, groups = authenticator->LookUpPeerGroups(uid)] {
+      if (connection.expired()) return;
+      group_lookup_time_ = reactor().GetTime();
+      if (groups)
+        std::ranges::set_union(std::exchange(peer_.groups, {}), *groups, std::back_inserter(peer_.groups));
+    };
+  });
 }
 
 void IncomingConnection::SendReply(uint64_t call_id, size_t request_size, Result<Message> reply) {
@@ -126,9 +114,11 @@ void IncomingConnection::CheckForStall() {
 }
 
 void IncomingConnection::HandleClose(const Error& reason) {
+  if (reason.code != ErrorCode::kUnavailable && reason.code != ErrorCode::kIoError) {
+    owner_.LogRejection(fmt::format("closed the connection from {}: {}", peer_address_, reason.message));
+  }
   reactor().CancelTimer(stall_timer_);
   owner_.RemoveConnection(*this);
-  sink_->HandleClose(reason);
 }
 
 }  // namespace fairfs

@@ -1,7 +1,5 @@
-// The serving side of a TCP connection: the part that runs on the thread of its socket.
+// The serving side of a TCP connection.
 #pragma once
-
-#include <absl/container/flat_hash_map.h>
 
 #include "rpc/connection.h"
 
@@ -9,65 +7,31 @@ namespace fairfs {
 
 class IncomingConnection;
 
-// The callbacks of an IncomingConnection, which run on the thread of its socket.
-class RequestSink {
+// Owns incoming connections and accounts for their memory.
+class ConnectionOwner {
  public:
-  virtual ~RequestSink() = default;
+  virtual ~ConnectionOwner() = default;
 
   // Runs once the peer is authenticated. An error closes the connection.
-  virtual Result<void> AdmitPeer(Peer /*peer*/) { return {}; }
-  // Must lead to one call of SendReply.
-  virtual void HandleRequest(uint64_t call_id, Message request) = 0;
-  virtual void HandleClose(const Error& reason) = 0;
-};
-
-// Owns the incoming connections of one thread, and limits their memory.
-class IncomingConnectionSet {
- public:
-  // `options` must outlive the set.
-  IncomingConnectionSet(Reactor& reactor, const TransportOptions& options)
-      : reactor_(reactor), options_(options) {}
-
-  // `check` may be empty, and must outlive the connection.
-  std::shared_ptr<IncomingConnection> AddConnection(std::shared_ptr<RequestSink> sink,
-                                                    const RequestCheck& check);
-  void RemoveConnection(const IncomingConnection& connection);
+  virtual Result<void> AdmitPeer(const IncomingConnection& connection) = 0;
+  virtual void RemoveConnection(IncomingConnection& connection) = 0;
   // May close any connection.
-  void AdjustBufferedBytes(int64_t difference);
-
- private:
-  Reactor& reactor_;
-  const TransportOptions& options_;
-  absl::flat_hash_map<const IncomingConnection*, std::shared_ptr<IncomingConnection>> connections_;
-  uint64_t buffered_bytes_ = 0;
+  virtual void AdjustBufferedBytes(int64_t difference) = 0;
+  // Rate-limited, because peers decide how often it is called.
+  virtual void LogRejection(const std::string& message) = 0;
 };
 
-// Passes requests to a sink and sends their replies. Stops receiving while the peer exceeds a limit of
+// Passes requests to a handler and sends its replies. Stops receiving while the peer exceeds a limit of
 // TransportOptions, so that TCP pushes back on that peer alone.
 class IncomingConnection final : public Connection {
  public:
-  // An established connection between two threads.
-  struct SuspendedState {
-    Stream stream;
-    size_t request_count = 0;
-    size_t request_bytes = 0;
-  };
-
   // All references must outlive the connection.
-  IncomingConnection(Reactor& reactor, const TransportOptions& options, IncomingConnectionSet& owner,
-                     std::shared_ptr<RequestSink> sink, const RequestCheck& check);
+  IncomingConnection(Reactor& reactor, const TransportOptions& options, ConnectionOwner& owner,
+                     RequestHandler& handler, Address peer_address);
   ~IncomingConnection() override;
 
-  void Start(FileDescriptor socket) { Attach(std::move(socket)); }
-  // Ends this object's use of the socket, without a callback. Must not be called from one.
-  SuspendedState Suspend();
-  void Resume(SuspendedState state);
-
-  static size_t GetRequestSize(const Message& request) {
-    return request.body.size() + request.payload.size();
-  }
-  void SendReply(uint64_t call_id, size_t request_size, Result<Message> reply);
-
+  void Start(FileDescriptor socket);
+  const Peer& peer() const { return peer_; }
   // The memory that waits for the peer: an incomplete request and unsent replies.
   size_t buffered_bytes() const { return buffered_bytes_; }
   // The last time at which the peer sent or accepted a byte, or had nothing buffered.
@@ -79,14 +43,20 @@ class IncomingConnection final : public Connection {
   void HandleClose(const Error& reason) override;
   void HandleProgress() override;
 
+  void SendReply(uint64_t call_id, size_t request_size, Result<Message> reply);
   bool IsWithinLimits() const;
   void ApplyLimits();
   void CheckForStall();
+  void RefreshGroups();
 
-  IncomingConnectionSet& owner_;
-  const std::shared_ptr<RequestSink> sink_;
-  const RequestCheck& check_;
-  size_t request_count_ = 0;  // Requests that have no reply yet.
+  ConnectionOwner& owner_;
+  RequestHandler& handler_;
+  Address peer_address_;
+  Peer peer_;
+  std::optional<TimePoint>
+      group_lookup_time_;  // Of the last one. Empty while one runs, or if there are none.
+  Duration group_lookup_interval_{};
+  size_t request_count_ = 0;  // Requests that the handler has not answered.
   size_t request_bytes_ = 0;
   size_t buffered_bytes_ = 0;
   TimePoint progress_time_;

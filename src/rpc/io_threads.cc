@@ -52,10 +52,7 @@ uint32_t ChooseIoThreadCount(uint32_t thread_count, ThreadLoad load) {
 }
 
 IoThread::IoThread(std::unique_ptr<EventLoop> event_loop, const TransportOptions& options)
-    : loop(std::move(event_loop)),
-      transport(loop->CreateTransport(options)),
-      incoming(static_cast<Reactor&>(*loop), options),
-      thread([this] {
+    : loop(std::move(event_loop)), transport(loop->CreateTransport(options)), thread([this] {
         pthread_setname_np(pthread_self(), "fairfs-io");
         loop->Run();
       }) {}

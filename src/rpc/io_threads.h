@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "common/lifetime.h"
-#include "rpc/incoming_connection.h"
+#include "rpc/event_loop.h"
 
 namespace fairfs {
 
@@ -31,7 +31,6 @@ struct IoThread {
   // Other threads may only post tasks that use these.
   const std::unique_ptr<EventLoop> loop;
   const std::unique_ptr<Transport> transport;
-  IncomingConnectionSet incoming;
   std::thread thread;
 
   bool IsCurrent() const { return std::this_thread::get_id() == thread.get_id(); }

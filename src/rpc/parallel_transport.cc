@@ -22,7 +22,7 @@ class ParallelTransport final : public Transport {
       : loop_(reactor),
         runs_guest_turns_(on_thread_start != nullptr),
         threads_(reactor, options, std::move(on_thread_start)),
-        local_(CreateTcpTransport(reactor, options, &threads_)) {}
+        local_(CreateTcpTransport(reactor, options)) {}
 
   ~ParallelTransport() override { threads_.Stop(); }
 
@@ -77,11 +77,6 @@ class ParallelTransport final : public Transport {
 
   Result<Address> Listen(const Address& address, RequestHandler handler) override {
     return local_->Listen(address, std::move(handler));
-  }
-
-  Result<Address> ListenWithCheck(const Address& address, RequestCheck check,
-                                  RequestHandler handler) override {
-    return local_->ListenWithCheck(address, std::move(check), std::move(handler));
   }
 
  private:

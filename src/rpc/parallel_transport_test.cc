@@ -246,60 +246,6 @@ TEST_F(GuestTurnTest, StoppedLoopAdmitsNoGuest) {
   EXPECT_TRUE(RunUntil(*loop_, [&] { return has_replied.load(); }));
 }
 
-// Alternates between a loop that is busy and one that is idle, so that the connections move in both
-// directions with requests and replies in progress.
-TEST(IncomingPeerTest, ConnectionsFollowTheLoadAndLoseNoMessage) {
-  const std::unique_ptr<EventLoop> loop = EventLoop::Create();
-  const std::unique_ptr<Transport> server = loop->CreateTransport({.max_io_thread_count = 2});
-  const std::thread::id loop_thread = std::this_thread::get_id();
-  std::atomic<bool> is_received_on_loop = true;
-  const Result<Address> address = server->ListenWithCheck(
-      "127.0.0.1:0",
-      [&](const Message& request) -> Result<void> {
-        is_received_on_loop = std::this_thread::get_id() == loop_thread;
-        if (request.body.ends_with('7')) return MakeError(ErrorCode::kCorrupt, "refused");
-        return {};
-      },
-      [&](const Peer&, Message request, Callback<Message> done) {
-        EXPECT_EQ(std::this_thread::get_id(), loop_thread);
-        loop->ScheduleAfter(3ms, [request, done = std::move(done)]() mutable { done(std::move(request)); });
-      });
-  ASSERT_OK(address);
-  const std::unique_ptr<Transport> client = loop->CreateTransport({});
-  int call_count = 0;
-  int reply_count = 0;
-  const auto start_call = [&] {
-    const Message request{kEcho, std::to_string(call_count),
-                          Buffer::CopyFrom(std::string(100 * kKiB, static_cast<char>(call_count)))};
-    client->Call(*address, call_count++ % 2 == 0 ? Lane::kData : Lane::kControl, request, 60s,
-                 [&, request](const Result<Message>& reply) {
-                   ++reply_count;
-                   if (request.body.ends_with('7')) {
-                     EXPECT_ERROR(reply, ErrorCode::kCorrupt);
-                     return;
-                   }
-                   ASSERT_OK(reply);
-                   EXPECT_EQ(reply->body, request.body);
-                   EXPECT_TRUE(reply->payload.view() == request.payload.view());
-                 });
-  };
-  for (const bool is_busy : {true, false, true, false}) {
-    const TimePoint deadline = loop->GetTime() + 60s;
-    while (is_received_on_loop == is_busy && loop->GetTime() < deadline) {
-      start_call();
-      if (is_busy) {
-        loop->Post([] { std::this_thread::sleep_for(5ms); });
-        RunFor(*loop, 100us);
-      } else {
-        RunFor(*loop, 2ms);
-        std::this_thread::sleep_for(10ms);
-      }
-    }
-    ASSERT_EQ(is_received_on_loop, !is_busy);
-  }
-  EXPECT_TRUE(RunUntil(*loop, [&] { return reply_count == call_count; }));
-}
-
 TEST(IoThreadPolicyTest, CountSettlesForAnyAmountOfWork) {
   for (int percent = 0; percent <= 500; percent += 5) {
     const double work = percent / 100.0;  // In threads, of which a fifth cannot leave the state thread.

@@ -6,7 +6,7 @@
 
 #include <list>
 
-#include "rpc/incoming_peer.h"
+#include "rpc/incoming_connection.h"
 #include "rpc/outgoing_connection.h"
 
 namespace fairfs {
@@ -19,10 +19,10 @@ constexpr Duration kMinSilentTimeBeforeReclaim = 250ms;
 // One user may have this many connections for each that remains available to others.
 constexpr uint64_t kMaxUserConnectionRatio = 7;
 
-class TcpTransport final : public Transport, private PeerOwner {
+class TcpTransport final : public Transport, private ConnectionOwner {
  public:
-  TcpTransport(Reactor& reactor, TransportOptions options, IoThreads* io_threads)
-      : reactor_(reactor), options_(std::move(options)), io_threads_(io_threads) {}
+  TcpTransport(Reactor& reactor, TransportOptions options)
+      : reactor_(reactor), options_(std::move(options)) {}
 
   ~TcpTransport() override {
     for (const Listener& listener : listeners_) reactor_.CancelTimer(listener.retry_timer);
@@ -40,17 +40,10 @@ class TcpTransport final : public Transport, private PeerOwner {
   }
 
   Result<Address> Listen(const Address& address, RequestHandler handler) override {
-    return ListenWithCheck(address, nullptr, std::move(handler));
-  }
-
-  Result<Address> ListenWithCheck(const Address& address, RequestCheck check,
-                                  RequestHandler handler) override {
     RaiseDescriptorLimit();
     Result<ListeningSocket> socket = OpenListeningSocket(address);
     if (!socket) return ForwardError(socket);
-    Listener& listener =
-        listeners_.emplace_back(Listener{{reactor_, options_, *this, incoming_connections_, io_threads_,
-                                          std::move(check), std::move(handler)}});
+    Listener& listener = listeners_.emplace_back(Listener{.handler = std::move(handler)});
     auto watch = reactor_.CreateWatch(std::move(socket->descriptor),
                                       [this, &listener](Readiness) { AcceptConnections(listener); });
     if (!watch) return ForwardError(watch);
@@ -61,13 +54,13 @@ class TcpTransport final : public Transport, private PeerOwner {
 
  private:
   struct Listener {
-    ListenerContext context;
+    RequestHandler handler;
     std::unique_ptr<DescriptorWatch> watch;
     TimerId retry_timer = 0;
   };
 
   struct IncomingEntry {
-    std::shared_ptr<IncomingPeer> peer;
+    std::shared_ptr<IncomingConnection> connection;
     int descriptor = -1;
     bool is_counted_for_user = false;
   };
@@ -139,9 +132,11 @@ class TcpTransport final : public Transport, private PeerOwner {
                                  FormatAddress(peer), options_.max_connection_count));
         continue;
       }
-      const auto incoming = std::make_shared<IncomingPeer>(listener.context, FormatAddress(peer));
-      incoming_.emplace(incoming.get(), IncomingEntry{incoming, socket.get()});
-      incoming->Start(std::move(socket));
+      ConnectionOwner& owner = *this;
+      auto connection = std::make_shared<IncomingConnection>(reactor_, options_, owner, listener.handler,
+                                                             FormatAddress(peer));
+      incoming_.emplace(connection.get(), IncomingEntry{connection, socket.get()});
+      connection->Start(std::move(socket));
     }
   }
 
@@ -153,10 +148,10 @@ class TcpTransport final : public Transport, private PeerOwner {
         kAcceptRetryDelay, [&listener] { listener.watch->SetInterest(Readiness::kReadable, true); });
   }
 
-  Result<void> AdmitPeer(const IncomingPeer& incoming) override {
-    const Peer& peer = incoming.peer();
+  Result<void> AdmitPeer(const IncomingConnection& connection) override {
+    const Peer& peer = connection.peer();
     if (peer.IsTrusted()) return {};
-    IncomingEntry& entry = incoming_.at(&incoming);
+    IncomingEntry& entry = incoming_.at(&connection);
     uint64_t available_count = options_.max_connection_count - incoming_.size();
     // A new descriptor has the lowest free number, which accounts for the other transports of this process.
     if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0)
@@ -174,11 +169,31 @@ class TcpTransport final : public Transport, private PeerOwner {
     return {};
   }
 
-  void RemovePeer(const IncomingPeer& incoming) override {
-    const auto entry = incoming_.find(&incoming);
-    if (entry->second.is_counted_for_user && --user_connection_counts_[incoming.peer().uid] == 0)
-      user_connection_counts_.erase(incoming.peer().uid);
+  void RemoveConnection(IncomingConnection& connection) override {
+    buffered_bytes_ -= connection.buffered_bytes();
+    const auto entry = incoming_.find(&connection);
+    if (entry == incoming_.end()) return;
+    if (entry->second.is_counted_for_user && --user_connection_counts_[connection.peer().uid] == 0)
+      user_connection_counts_.erase(connection.peer().uid);
     incoming_.erase(entry);
+  }
+
+  void AdjustBufferedBytes(int64_t difference) override {
+    buffered_bytes_ += difference;
+    if (buffered_bytes_ <= options_.max_buffered_bytes) return;
+    // Closes the peers that have stalled for longest, and enough of them to make this scan rare.
+    std::vector<std::shared_ptr<IncomingConnection>> candidates;
+    for (const auto& [key, entry] : incoming_) {
+      if (entry.connection->buffered_bytes() != 0) candidates.push_back(entry.connection);
+    }
+    std::ranges::sort(candidates, {}, &IncomingConnection::progress_time);
+    for (const auto& connection : candidates) {
+      if (buffered_bytes_ <= options_.max_buffered_bytes / 8 * 7) break;
+      connection->Close(MakeError(ErrorCode::kLimitExceeded,
+                                  "it holds {} bytes, and the limit for all peers is {}",
+                                  connection->buffered_bytes(), options_.max_buffered_bytes)
+                            .value());
+    }
   }
 
   void LogRejection(const std::string& message) override {
@@ -189,22 +204,20 @@ class TcpTransport final : public Transport, private PeerOwner {
 
   Reactor& reactor_;
   const TransportOptions options_;
-  IoThreads* const io_threads_;
   AddressResolver resolver_{reactor_};
   std::list<Listener> listeners_;
-  absl::flat_hash_map<const IncomingPeer*, IncomingEntry> incoming_;
-  IncomingConnectionSet incoming_connections_{reactor_, options_};
+  absl::flat_hash_map<const IncomingConnection*, IncomingEntry> incoming_;
   absl::flat_hash_map<uint32_t, uint64_t> user_connection_counts_;  // By uid, without the cluster key.
   std::list<std::shared_ptr<OutgoingConnection>> outgoing_;         // Retired connections too.
   std::array<absl::flat_hash_map<Address, OutgoingConnection*>, 2> routes_;  // For each lane.
+  uint64_t buffered_bytes_ = 0;
   TimePoint next_log_time_;
 };
 
 }  // namespace
 
-std::unique_ptr<Transport> CreateTcpTransport(Reactor& reactor, const TransportOptions& options,
-                                              IoThreads* io_threads) {
-  return std::make_unique<TcpTransport>(reactor, options, io_threads);
+std::unique_ptr<Transport> CreateTcpTransport(Reactor& reactor, const TransportOptions& options) {
+  return std::make_unique<TcpTransport>(reactor, options);
 }
 
 }  // namespace fairfs

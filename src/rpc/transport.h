@@ -47,9 +47,6 @@ struct Peer {
 
 using RequestHandler = absl::AnyInvocable<void(const Peer&, Message, Callback<Message>)>;
 
-// Runs before the handler, possibly on several other threads at once. An error is the request's reply.
-using RequestCheck = std::function<Result<void>(const Message&)>;
-
 // The work on the payloads of one call. A transport may run and destroy the hooks on another thread, so that
 // the bytes are touched only where the socket copies them. Each may be null.
 struct CallHooks {
@@ -91,17 +88,6 @@ class Transport {
 
   // Accepts requests on `address` and returns it with the chosen port if its port was 0.
   virtual Result<Address> Listen(const Address& address, RequestHandler handler) = 0;
-
-  // `check` may be empty.
-  virtual Result<Address> ListenWithCheck(const Address& address, RequestCheck check,
-                                          RequestHandler handler) {
-    if (!check) return Listen(address, std::move(handler));
-    return Listen(address, [check = std::move(check), handler = std::move(handler)](
-                               const Peer& peer, Message request, Callback<Message> done) mutable {
-      if (const Result<void> checked = check(request); !checked) return done(ForwardError(checked));
-      handler(peer, std::move(request), std::move(done));
-    });
-  }
 };
 
 }  // namespace fairfs

@@ -94,15 +94,11 @@ class Dispatcher {
     });
   }
 
-  // Applies to later calls of Listen, and not to Dispatch.
-  void SetRequestCheck(RequestCheck check) { check_ = std::move(check); }
-
   // Serves the registered types on `address`. This object must outlive the transport's executor run.
   Result<Address> Listen(Transport& transport, const Address& address) {
-    return transport.ListenWithCheck(address, check_,
-                                     [this](const Peer& peer, Message message, Callback<Message> done) {
-                                       Dispatch(peer, std::move(message), std::move(done));
-                                     });
+    return transport.Listen(address, [this](const Peer& peer, Message message, Callback<Message> done) {
+      Dispatch(peer, std::move(message), std::move(done));
+    });
   }
 
   void Dispatch(const Peer& peer, Message message, Callback<Message> done) {
@@ -115,7 +111,6 @@ class Dispatcher {
 
  private:
   absl::flat_hash_map<MessageType, RequestHandler> routes_;
-  RequestCheck check_;
 };
 
 }  // namespace fairfs

@@ -1,5 +1,6 @@
 #include "storage_server/disk_opener.h"
 
+#include "common/shard_assignment.h"
 #include "disk/controlled_device.h"
 
 namespace fairfs {
@@ -23,25 +24,35 @@ DiskOpener::DiskOpener(EventLoop& loop, DiskConfig disk, Callbacks callbacks)
 
 void DiskOpener::RetryUntilOpen(const std::stop_token& stop) {
   for (std::string last_message; !stop.stop_requested(); std::this_thread::sleep_for(kRetryInterval)) {
-    Result<DiskFile> file = PrepareDiskFile({disk_.path, disk_.size, disk_.is_sparse});
-    if (file) {
+    Result<std::vector<DeviceFactory>> opened = OpenDisk();
+    if (opened) {
       return loop_.PostFromAnyThread(
-          [this, opened = std::move(*file)]() mutable { CreateDevice(std::move(opened)); });
+          [this, factories = std::move(*opened)]() mutable { callbacks_.on_opened(std::move(factories)); });
     }
-    const bool is_final = !IsTransient(file.error().code);
-    if (std::exchange(last_message, file.error().message) != file.error().message)
+    const bool is_final = !IsTransient(opened.error().code);
+    if (std::exchange(last_message, opened.error().message) != opened.error().message)
       loop_.PostFromAnyThread(
-          [this, error = file.error(), is_final] { callbacks_.on_failure(error, is_final); });
+          [this, error = opened.error(), is_final] { callbacks_.on_failure(error, is_final); });
     if (is_final) return;
   }
 }
 
-void DiskOpener::CreateDevice(DiskFile file) {
-  if (!disk_.model) return callbacks_.on_opened(CreateUringDevice(loop_, std::move(file)));
-  Result<std::unique_ptr<BlockDevice>> device =
-      OpenControlledDevice(loop_, std::move(file), BuildDiskModel(*disk_.model));
-  if (!device) return callbacks_.on_failure(device.error(), /*is_final=*/true);
-  callbacks_.on_opened(std::move(*device));
+Result<std::vector<DiskOpener::DeviceFactory>> DiskOpener::OpenDisk() const {
+  Result<DiskFile> file = PrepareDiskFile({disk_.path, disk_.size, disk_.is_sparse});
+  FAIRFS_RETURN_IF_ERROR(file);
+  Result<std::shared_ptr<ControlledDisk>> controlled;
+  if (disk_.model) controlled = OpenControlledDisk(*file, BuildDiskModel(*disk_.model));
+  FAIRFS_RETURN_IF_ERROR(controlled);
+  const Result<std::vector<DiskPartition>> partitions =
+      OpenPartitions(std::move(*file), GetPartitionCount(disk_));
+  FAIRFS_RETURN_IF_ERROR(partitions);
+  std::vector<DeviceFactory> factories;
+  for (const DiskPartition& partition : *partitions) {
+    factories.emplace_back([partition, disk = *controlled](EventLoop& loop) {
+      return disk ? CreateControlledDevice(loop, disk, partition) : CreateUringDevice(loop, partition);
+    });
+  }
+  return factories;
 }
 
 }  // namespace fairfs

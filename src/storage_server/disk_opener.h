@@ -13,8 +13,11 @@ namespace fairfs {
 // that blocks delays no other. Any other error ends the attempts.
 class DiskOpener {
  public:
+  // Creates the device of one partition. Must run on the thread of its argument.
+  using DeviceFactory = std::function<std::unique_ptr<BlockDevice>(EventLoop&)>;
+
   struct Callbacks {
-    std::function<void(std::unique_ptr<BlockDevice>)> on_opened;
+    std::function<void(std::vector<DeviceFactory>)> on_opened;
     // Runs for each error that differs from the previous one.
     std::function<void(const Error&, bool is_final)> on_failure;
   };
@@ -24,7 +27,7 @@ class DiskOpener {
 
  private:
   void RetryUntilOpen(const std::stop_token& stop);
-  void CreateDevice(DiskFile file);
+  Result<std::vector<DeviceFactory>> OpenDisk() const;
 
   EventLoop& loop_;
   const DiskConfig disk_;

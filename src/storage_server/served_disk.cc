@@ -142,7 +142,8 @@ std::optional<DiskReport> ServedDisk::BuildReport() {
                     .free_bytes = usage.free_bytes,
                     .load = queue_.GetLoad(),
                     .pool = disk_.pool,
-                    .is_flash = disk_.is_flash};
+                    .is_flash = disk_.is_flash,
+                    .partition_count = disk_.partition_count};
   // The queue learns of a new rate only with its next request.
   float& rate = report.load.streaming_bytes_per_s;
   if (rate > 0) rate = static_cast<float>(engine_->pipeline().GetTransferBytes(1s));

@@ -17,10 +17,11 @@
 namespace fairfs {
 
 struct ShardDisk {
-  uint32_t slot = 0;  // The index in the server's list of disks.
+  uint32_t slot = 0;  // See MakeSlot.
   BlockDevice* device = nullptr;
   std::string pool;  // See DiskReport.
   bool is_flash = false;
+  uint32_t partition_count = 1;
 };
 
 struct DiskOptions {

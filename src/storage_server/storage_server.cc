@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <thread>
 
 #include "common/shard_assignment.h"
@@ -22,8 +23,6 @@ namespace {
 
 constexpr Duration kOpenCheckInterval = 100ms;
 constexpr size_t kDecoderCountPerShard = 2;  // Each rebuilds about 300 MB/s of 8+2.
-// They start only while the shard's thread is busy. A third gains nothing (journal/flash-data-path.md).
-constexpr uint32_t kMaxIoThreadsPerFlashShard = 2;
 // Covers the payloads of a burst of writes.
 constexpr size_t kInitialReservePerShard = 48 * kMiB;
 constexpr size_t kMaxReservePerShard = 128 * kMiB;  // In addition to the read caches.
@@ -41,15 +40,14 @@ class StorageServer {
 
   Result<void> Run() {
     FAIRFS_RETURN_IF_ERROR(StopOnTerminationSignal(*main_loop_));
-    std::vector<std::unique_ptr<EventLoop>> loops;
+    for (uint32_t index = 0; index < server_.shard_count; ++index) shard_threads_.emplace_back();
     std::vector<std::jthread> threads;
-    for (uint32_t index = 0; index < server_.shard_count; ++index) {
-      EventLoop& loop = *loops.emplace_back(EventLoop::Create());
-      threads.emplace_back([this, &loop, index] { RunShard(loop, index); });
-    }
+    for (uint32_t index = 0; index < server_.shard_count; ++index)
+      threads.emplace_back([this, index] { RunShard(index); });
     main_loop_->Run();
     // A posted task also reaches a loop that has not started to run.
-    for (const auto& loop : loops) loop->PostFromAnyThread([&shard_loop = *loop] { shard_loop.Stop(); });
+    for (const ShardThread& thread : shard_threads_)
+      thread.loop->PostFromAnyThread([&loop = *thread.loop] { loop.Stop(); });
     threads.clear();
     if (failure_) return tl::unexpected(*failure_);
     return {};
@@ -59,14 +57,16 @@ class StorageServer {
   const std::vector<Address>& restart_addresses() const { return restart_addresses_; }
 
  private:
-  void RunShard(EventLoop& loop, uint32_t index) {
+  struct ShardThread {
+    std::unique_ptr<EventLoop> loop = EventLoop::Create();
+    std::function<void(ShardDisk, const DiskOpener::DeviceFactory&)> add_disk;  // Valid while `loop` runs.
+  };
+
+  void RunShard(uint32_t index) {
     pthread_setname_np(pthread_self(), fmt::format("shard-{}", index).c_str());
+    EventLoop& loop = *shard_threads_[index].loop;
     std::vector<std::unique_ptr<BlockDevice>> devices;
-    TransportOptions transport_options = identity_.transport_options;
-    if (std::ranges::any_of(shard_slots_[index],
-                            [&](uint32_t slot) { return IsConfiguredAsFlash(server_.disks[slot]); }))
-      transport_options.max_io_thread_count = std::min(ChooseMaxIoThreadCount(), kMaxIoThreadsPerFlashShard);
-    const std::unique_ptr<Transport> transport = loop.CreateTransport(transport_options);
+    const std::unique_ptr<Transport> transport = loop.CreateTransport(identity_.transport_options);
     DiskOptions disk_options = BuildDiskOptions(config_.scheduler);
     disk_options.scrub_period = ConvertFromSeconds(config_.scrub_period_days * ConvertToSeconds(24h));
     ThreadPool decoders(kDecoderCountPerShard);
@@ -92,16 +92,18 @@ class StorageServer {
       main_loop_->PostFromAnyThread([this, error = started.error()] { StopWithError(error); });
       return;
     }
+    shard_threads_[index].add_disk = [&](ShardDisk disk, const DiskOpener::DeviceFactory& create_device) {
+      disk.device = devices.emplace_back(create_device(loop)).get();
+      const uint32_t partition_count = disk.partition_count;
+      WatchOpening(loop, shard.AddDisk(std::move(disk)), partition_count);
+    };
     std::deque<DiskOpener> openers;
     for (const uint32_t slot : shard_slots_[index]) {
-      const auto on_opened = [&, slot](std::unique_ptr<BlockDevice> device) {
-        const DiskConfig& disk = server_.disks[slot];
-        WatchOpening(loop, shard.AddDisk({slot, devices.emplace_back(std::move(device)).get(), disk.pool,
-                                          IsFlashDisk(disk)}));
-      };
+      if (GetPartitionIndex(slot) != 0) continue;
+      const auto on_opened = std::bind_front(&StorageServer::DistributePartitions, this, slot);
       const auto on_failure = [&, slot](const Error& error, bool is_final) {
         shard.SetOpenFailure(slot, error.message);
-        if (is_final) return ReportOpenFailure(slot, error);
+        if (is_final) return ReportOpenFailure(slot, /*partition_count=*/1, error);
         spdlog::warn("{}; retrying", error.message);
       };
       shard.SetOpenFailure(slot, "it is being opened");
@@ -112,21 +114,41 @@ class StorageServer {
     decoders.Stop();
   }
 
-  void WatchOpening(EventLoop& loop, ServedDisk& disk) {
+  // The disk's label may list more or fewer partitions than the cluster file plans for. Thread-safe.
+  void DistributePartitions(uint32_t disk_index, std::vector<DiskOpener::DeviceFactory> factories) {
+    const DiskConfig& config = server_.disks[disk_index];
+    const auto count = static_cast<uint32_t>(factories.size());
+    for (uint32_t index = 0; index < count; ++index) {
+      const uint32_t planned_slot = MakeSlot(disk_index, index % GetPartitionCount(config));
+      const auto slots = std::ranges::find_if(shard_slots_, [&](const auto& candidate) {
+        return std::ranges::count(candidate, planned_slot) != 0;
+      });
+      ShardThread& thread = shard_threads_[slots - shard_slots_.begin()];
+      const ShardDisk disk{MakeSlot(disk_index, index), nullptr, config.pool, IsFlashDisk(config), count};
+      thread.loop->PostFromAnyThread(
+          [&thread, disk, factory = std::move(factories[index])] { thread.add_disk(disk, factory); });
+    }
+  }
+
+  void WatchOpening(EventLoop& loop, ServedDisk& disk, uint32_t partition_count) {
     if (disk.engine() != nullptr) return;
     if (const std::optional<Error>& failure = disk.failure()) {
-      ReportOpenFailure(disk.slot(), *failure);
+      ReportOpenFailure(disk.slot(), partition_count, *failure);
     } else {
-      loop.ScheduleAfter(kOpenCheckInterval, [this, &loop, &disk] { WatchOpening(loop, disk); });
+      loop.ScheduleAfter(kOpenCheckInterval, [this, &loop, &disk, partition_count] {
+        WatchOpening(loop, disk, partition_count);
+      });
     }
   }
 
   // Thread-safe.
-  void ReportOpenFailure(uint32_t slot, Error error) {
-    error.message =
-        fmt::format("cannot open disk {} ({}): {}", slot, server_.disks[slot].path, error.message);
-    main_loop_->PostFromAnyThread([this, error = std::move(error)] {
-      if (++failed_disk_count_ == server_.disks.size()) {
+  void ReportOpenFailure(uint32_t slot, uint32_t partition_count, Error error) {
+    const uint32_t disk_index = GetDiskIndex(slot);
+    error.message = fmt::format("cannot open disk {} ({}): {}", disk_index, server_.disks[disk_index].path,
+                                error.message);
+    main_loop_->PostFromAnyThread([this, disk_index, partition_count, error = std::move(error)] {
+      if (++failed_partition_counts_[disk_index] == partition_count &&
+          ++failed_disk_count_ == server_.disks.size()) {
         StopWithError(error);
       } else {
         spdlog::error("{}", error.message);
@@ -160,6 +182,8 @@ class StorageServer {
                                     .shard_address = server_.GetShardAddress(0),
                                     .metadata_addresses = metadata_addresses_,
                                     .config = config_.migration}};
+  std::deque<ShardThread> shard_threads_;
+  std::map<uint32_t, uint32_t> failed_partition_counts_;  // By disk index.
   size_t failed_disk_count_ = 0;
   std::vector<Address> restart_addresses_;
   std::optional<Error> failure_;
@@ -175,9 +199,9 @@ Result<void> RunStorageServer(const ClusterConfig& config, ServerId server) {
   Result<ServerIdentity> identity = LoadServerIdentity(config.security, ServerKind::kStorage);
   if (!identity) return ForwardError(identity);
   const StorageServerConfig& entry = config.storage_servers[server.value];
-  Buffer::ReserveMemory(
-      entry.shard_count * kInitialReservePerShard,
-      entry.shard_count * kMaxReservePerShard + entry.disks.size() * DiskEngineOptions().cache_bytes);
+  Buffer::ReserveMemory(entry.shard_count * kInitialReservePerShard,
+                        entry.shard_count * kMaxReservePerShard +
+                            ListSlots(entry.disks).size() * DiskEngineOptions().cache_bytes);
   std::vector<Address> metadata_addresses = config.ListMetadataAddresses();
   while (true) {
     StorageServer instance(config, server, *identity, metadata_addresses);

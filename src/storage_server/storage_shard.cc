@@ -5,7 +5,6 @@
 #include "replication/copy_source.h"
 #include "replication/repair.h"
 #include "security/handshake.h"
-#include "storage_server/payload_check.h"
 
 namespace fairfs {
 namespace {
@@ -125,7 +124,6 @@ ServedDisk& StorageShard::AddDisk(ShardDisk disk) {
 }
 
 Result<void> StorageShard::Start() {
-  dispatcher_.SetRequestCheck(CheckWritePayload);
   const Result<Address> address = dispatcher_.Listen(transport_, options_.address);
   FAIRFS_RETURN_IF_ERROR(address);
   counters_.SetAddress(*address);
@@ -245,6 +243,9 @@ bool StorageShard::IsRecent(const WriteRequest& request) const {
 void StorageShard::RegisterClientHandlers() {
   RegisterGroupHandler<WriteRequest>([this](ServedDisk& disk, GroupReplica& replica, WriteRequest request,
                                             Buffer payload, auto done) {
+    if (const Result<void> verified = VerifyBlocks(request.offset, payload.view(), request.checksums);
+        !verified)
+      return done(ForwardError(verified));
     if (!IsRecent(request))
       return done(WithPayload<WriteReply>{{.receipt = {.is_admitted = false}, .server_time = ReadClock()}});
     if (heartbeats_.write_fence().IsFenced({request.id.client, request.target.object.file})) {
@@ -321,6 +322,8 @@ void StorageShard::RegisterClientHandlers() {
 void StorageShard::RegisterMemberHandlers() {
   RegisterGroupHandler<ReplicateRequest>(
       [](ServedDisk&, GroupReplica& replica, auto request, Buffer payload, auto done) {
+        if (const Result<void> verified = VerifyPayload(request.record.pieces, payload); !verified)
+          return done(ForwardError(verified));
         replica.Replicate(std::move(request), std::move(payload), OmitPayload(std::move(done)));
       });
   RegisterGroupHandler<ReplicateEvictionRequest>(

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "common/shard_assignment.h"
 #include "disk/controlled_device.h"
 #include "simulation/group_checks.h"
 
@@ -72,7 +73,7 @@ Result<void> ProcessFaultInjector::CheckSettled(const ClusterStatus& status) con
   }
   size_t disk_count = 0;
   for (const StorageServerConfig& server : cluster_.config().storage_servers)
-    disk_count += server.disks.size();
+    disk_count += ListSlots(server.disks).size();
   if (working_disks.size() != disk_count) {
     return MakeError(ErrorCode::kUnavailable, "{} of {} disks are working", working_disks.size(), disk_count);
   }
