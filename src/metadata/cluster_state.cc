@@ -67,6 +67,7 @@ ClusterState::ClusterState(SpeculativeState& state, bool is_placement_load_aware
   if (transaction.IsAborted()) map_ = {};
   committed_map_ = map_;
   placer_.HandleDiskChange();
+  group_selector_.IndexGroups(map_);
   IndexMap();
   lifetime_.SchedulePeriodically(state_.executor(), kControllerInterval, [this] { RunController(); });
 }
@@ -110,8 +111,11 @@ void ClusterState::RunController() {
 
 void ClusterState::SubmitChanges(ClusterMapUpdate changes) {
   if (changes.empty()) return;
-  const size_t group_count = map_.groups.size();
+  const bool only_adds_groups =
+      changes.disks.empty() &&
+      (changes.groups.empty() || changes.groups.front().id.value == map_.groups.size());
   const MembershipRecord old_membership = changes.disks.empty() ? MembershipRecord() : BuildMembership(map_);
+  group_selector_.IndexChanges(changes.groups);
   map_.CommitChanges(changes);
   if (!changes.disks.empty() || !changes.pools.empty()) placer_.HandleDiskChange();
   Transaction transaction(state_);
@@ -132,15 +136,13 @@ void ClusterState::SubmitChanges(ClusterMapUpdate changes) {
   }
   transaction.Submit();
   // Allocations and moves add groups many times a second.
-  if (changes.disks.empty() && changes.groups.size() == map_.groups.size() - group_count)
-    return group_selector_.IndexNewGroups(map_, group_count);
-  IndexMap();
+  if (!only_adds_groups) IndexMap();
 }
 
 void ClusterState::IndexMap() {
   burst_placements_.clear();
-  group_selector_.IndexGroups(map_);
-  is_awaiting_attachment_ = std::ranges::any_of(map_.groups, IsDetached);
+  // Only a restore detaches groups, and a leader begins after that.
+  is_awaiting_attachment_ = is_awaiting_attachment_ && std::ranges::any_of(map_.groups, IsDetached);
   default_segment_size_ = ChooseSegmentSize(map_, LayoutPolicy());
 }
 

@@ -97,7 +97,7 @@ class ClusterState {
 
   // Derived from `map_`.
   GroupSelector group_selector_;
-  bool is_awaiting_attachment_ = false;
+  bool is_awaiting_attachment_ = true;
   SegmentSize default_segment_size_;
   // Placement takes time in proportion to the disks, so on a cluster without short segments, a burst of new
   // files shares one wide placement until the controller runs again.

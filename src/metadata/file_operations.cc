@@ -225,7 +225,7 @@ Result<void> CheckCannotBeExecuting(const Inode& inode) {
   return MakeError(ErrorCode::kWouldBlock, "a mount may be executing file {}", inode.GetId());
 }
 
-Result<Inode> OpenExistingFile(Operation& operation, Inode inode, const OpenRequest& request,
+Result<Inode> OpenExistingFile(Operation& operation, Inode&& inode, const OpenRequest& request,
                                bool is_authorized) {
   if (request.create && request.exclusive) {
     return MakeError(ErrorCode::kAlreadyExists, "'{}' already exists", request.path.path);
@@ -246,7 +246,7 @@ Result<Inode> OpenExistingFile(Operation& operation, Inode inode, const OpenRequ
   FAIRFS_RETURN_IF_ERROR(request.truncate ? SetSize(operation, inode, 0)
                                           : operation.WaitForTruncation(inode));
   FAIRFS_RETURN_IF_ERROR(WaitForAudit(operation, inode));
-  return inode;
+  return std::move(inode);
 }
 
 bool IsPlainRead(const OpenRequest& request) {

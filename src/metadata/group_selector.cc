@@ -34,20 +34,35 @@ GroupSelector::PairKey GroupSelector::MakePairKey(DiskId first, DiskId second, b
 }
 
 void GroupSelector::IndexGroups(const ClusterMap& map) {
-  for (auto& [key, groups] : pairs_) groups.clear();
-  group_counts_.assign(map.disks.size(), 0);
+  map_ = &map;
+  pairs_.clear();
+  pairs_.reserve(map.groups.size());
+  group_counts_.clear();
   pinned_bytes_ = 0;
-  IndexNewGroups(map, 0);
+  for (const GroupInfo& group : map.groups) UpdateIndex(group, 1);
 }
 
-void GroupSelector::IndexNewGroups(const ClusterMap& map, size_t first_index) {
-  expected_bytes_.resize(map.groups.size());
-  for (const GroupInfo& group : std::span(map.groups).subspan(first_index)) {
-    for (const GroupMember& member : group.members) ++group_counts_[member.disk.value];
-    if (group.is_pinned) pinned_bytes_ += Encode(group).size();
-    if (group.is_sealed || !IsMovable(map, group)) continue;
-    pairs_[MakePairKey(group.members[0].disk, group.members[1].disk, group.is_pinned, group.allowed_servers)]
-        .push_back({group.id, group.members[0].disk});
+void GroupSelector::IndexChanges(const std::vector<GroupInfo>& changes) {
+  for (const GroupInfo& group : changes) {
+    if (const GroupInfo* old_group = map_->FindGroup(group.id)) UpdateIndex(*old_group, -1);
+    UpdateIndex(group, 1);
+  }
+}
+
+void GroupSelector::UpdateIndex(const GroupInfo& group, int sign) {
+  expected_bytes_.resize(std::max<size_t>(expected_bytes_.size(), group.id.value + 1));
+  for (const GroupMember& member : group.members) {
+    group_counts_.resize(std::max<size_t>(group_counts_.size(), member.disk.value + 1));
+    group_counts_[member.disk.value] += sign;
+  }
+  if (group.is_pinned) pinned_bytes_ += sign * std::ssize(Encode(group));
+  if (group.is_sealed || group.members.size() != 2) return;
+  std::vector<GroupId>& groups = pairs_[MakePairKey(group.members[0].disk, group.members[1].disk,
+                                                    group.is_pinned, group.allowed_servers)];
+  if (sign > 0) {
+    groups.insert(std::ranges::lower_bound(groups, group.id), group.id);
+  } else {
+    std::erase(groups, group.id);
   }
 }
 
@@ -112,12 +127,13 @@ GroupId GroupSelector::SelectGroup(const Allocation& allocation,
                                    absl::FunctionRef<uint64_t(GroupId)> get_stored_bytes) {
   const auto& [first, second, is_pinned, byte_count, new_group, allowed_servers] = allocation;
   const uint64_t max_bytes = std::min(first.capacity_bytes, second.capacity_bytes) / kGroupsPerDiskCapacity;
-  const uint32_t group_count = std::max(group_counts_[first.id.value], group_counts_[second.id.value]);
+  const uint32_t group_count = std::max(CountGroups(first.id), CountGroups(second.id));
   const bool needs_first_as_primary =
       first.is_flash && second.is_flash && group_count < kMaxOrientedGroupCount;
   std::optional<GroupId> smallest;
-  for (const auto [group, primary] : pairs_[MakePairKey(first.id, second.id, is_pinned, allowed_servers)]) {
-    if (needs_first_as_primary && primary != first.id) continue;
+  for (const GroupId group : pairs_[MakePairKey(first.id, second.id, is_pinned, allowed_servers)]) {
+    const GroupInfo& info = map_->groups[group.value];
+    if (!IsMovable(*map_, info) || (needs_first_as_primary && info.members[0].disk != first.id)) continue;
     expected_bytes_[group.value] = std::max(expected_bytes_[group.value], get_stored_bytes(group));
     if (!smallest || expected_bytes_[group.value] < expected_bytes_[smallest->value]) smallest = group;
   }

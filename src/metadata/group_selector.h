@@ -25,9 +25,10 @@ class GroupSelector {
     std::span<const ServerId> allowed_servers;  // See GroupInfo.
   };
 
+  // `map` must outlive this object.
   void IndexGroups(const ClusterMap& map);
-  // Suffices if only the groups from `first_index` on have changed since the last call.
-  void IndexNewGroups(const ClusterMap& map, size_t first_index);
+  // Must precede each later change of the map's groups to `changes`.
+  void IndexChanges(const std::vector<GroupInfo>& changes);
   // Lets earlier allocations fade, because they have been written and reported by now, or never will be.
   void AgeAllocations(TimePoint now);
   // Returns the servers of `policy` that its new groups record, sorted. If there are none, they are unpinned.
@@ -51,18 +52,20 @@ class GroupSelector {
   // The lower disk id, the higher, `is_pinned` and `allowed_servers`.
   using PairKey = std::tuple<uint32_t, uint32_t, bool, std::vector<ServerId>>;
 
-  struct PairGroup {
-    GroupId id;
-    DiskId primary;
-  };
-
   static PairKey MakePairKey(DiskId first, DiskId second, bool is_pinned,
                              std::span<const ServerId> allowed_servers);
 
-  absl::flat_hash_map<PairKey, std::vector<PairGroup>> pairs_;  // The groups that accept new segments.
-  std::vector<uint32_t> group_counts_;                          // By disk id.
-  std::vector<uint64_t> expected_bytes_;                        // By group id; includes recent allocations.
-  uint64_t pinned_bytes_ = 0;                                   // The encoded size of the pinned groups.
+  // `sign` is 1 to add `group` to the index, and -1 to remove it.
+  void UpdateIndex(const GroupInfo& group, int sign);
+  uint32_t CountGroups(DiskId disk) const {
+    return disk.value < group_counts_.size() ? group_counts_[disk.value] : 0;
+  }
+
+  const ClusterMap* map_ = nullptr;
+  absl::flat_hash_map<PairKey, std::vector<GroupId>> pairs_;  // The unsealed groups of two members, sorted.
+  std::vector<uint32_t> group_counts_;                        // By disk id.
+  std::vector<uint64_t> expected_bytes_;                      // By group id; includes recent allocations.
+  uint64_t pinned_bytes_ = 0;                                 // The encoded size of the pinned groups.
   TimePoint aging_time_;
 };
 

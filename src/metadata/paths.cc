@@ -30,7 +30,7 @@ std::string_view ConsumeComponent(std::string_view& path) {
 }
 
 // Moves `resolved` from its directory `current` to the component `name`.
-Result<void> LookUpComponent(Operation& operation, Inode current, std::string_view name,
+Result<void> LookUpComponent(Operation& operation, Inode&& current, std::string_view name,
                              ResolvedPath& resolved) {
   if (!current.IsDirectory()) {
     return MakeError(ErrorCode::kNotDirectory, "the component before '{}' is not a directory", name);

@@ -41,7 +41,10 @@ void SessionTable::LoadPage(KeyRange range) {
   check_time_ = available_since_ = period_start_time_ = state_.executor().GetTime();
   for (const auto& [key, record] : rows) {
     const ClientId client{GetKeyInteger(key, 0)};
-    sessions_.emplace_hint(sessions_.end(), client, Session{.record = record, .request_time = check_time_});
+    session_index_[client] =
+        &sessions_
+             .emplace_hint(sessions_.end(), client, Session{.record = record, .request_time = check_time_})
+             ->second;
     if (IsReleasing(record.state)) releasing_clients_.push_back(client);
   }
   if (rows.size() == kLoadPageSize) {
@@ -54,6 +57,11 @@ void SessionTable::LoadPage(KeyRange range) {
   UpdateRenewalInterval(sessions_.size());
   lifetime_.SchedulePeriodically(state_.executor(), kCheckInterval, [this] { ExpireSessions(); });
   lifetime_.SchedulePeriodically(state_.executor(), 20ms, [this] { ContinueReleases(); });
+}
+
+SessionTable::Session* SessionTable::FindSession(ClientId client) const {
+  const auto entry = session_index_.find(client);
+  return entry == session_index_.end() ? nullptr : entry->second;
 }
 
 size_t SessionTable::CountActiveSessions() const {
@@ -71,9 +79,9 @@ uint32_t SessionTable::GetExpiryCount(ClientId client) const {
 Result<void> SessionTable::Renew(const RequestContext& context, const Peer& peer) {
   const ClientId client = context.id.client;
   if (!is_loaded_) return MakeError(ErrorCode::kUnavailable, "the new leader is reading the sessions");
-  const auto session = sessions_.find(client);
-  if (session == sessions_.end()) return {};
-  SessionRecord& record = session->second.record;
+  Session* session = FindSession(client);
+  if (session == nullptr) return {};
+  SessionRecord& record = session->record;
   if (!peer.IsTrusted() && peer.uid != record.peer_uid) {
     return MakeError(ErrorCode::kNotPermitted, "client id {} does not belong to uid {}", client, peer.uid);
   }
@@ -82,7 +90,7 @@ Result<void> SessionTable::Renew(const RequestContext& context, const Peer& peer
     return MakeError(ErrorCode::kUnavailable, "the session of client {} is {}", client,
                      record.is_evicted ? "being evicted" : "expiring");
   }
-  session->second.request_time = state_.executor().GetTime();
+  session->request_time = state_.executor().GetTime();
   if (const uint64_t version = std::min(context.loss_map_version, cluster_.loss_map_version());
       version > record.loss_map_version) {
     record.loss_map_version = version;
@@ -122,12 +130,12 @@ Result<std::optional<ReplyRecord>> SessionTable::FindReply(Transaction& transact
     return MakeError(ErrorCode::kInvalidArgument, "request sequence {} is 0 or below completed_below {}",
                      id.sequence, id.completed_below);
   }
-  const auto entry = sessions_.find(id.client);
-  if (entry == sessions_.end()) {
+  Session* found = FindSession(id.client);
+  if (found == nullptr) {
     if (sessions_.size() < kMaxSessionCount) return std::nullopt;
     return MakeError(ErrorCode::kUnavailable, "there are {} sessions", kMaxSessionCount);
   }
-  Session& session = entry->second;
+  Session& session = *found;
   const SessionRecord& record = session.record;
   if (record.state == SessionState::kExpiring) {
     return MakeError(ErrorCode::kUnavailable, "the session of client {} is expiring", id.client);
@@ -159,8 +167,9 @@ void SessionTable::EraseReplies(Transaction& transaction, ClientId client, Sessi
 
 void SessionTable::RecordReply(Transaction& transaction, const RequestId& id, const Peer& peer,
                                const ReplyRecord& reply) {
-  const auto [entry, is_new] = sessions_.try_emplace(id.client);
-  Session& session = entry->second;
+  const auto [entry, is_new] = session_index_.try_emplace(id.client);
+  if (is_new) entry->second = &sessions_[id.client];
+  Session& session = *entry->second;
   SessionRecord& record = session.record;
   if (is_new) {
     record.peer_uid = peer.uid;
@@ -178,20 +187,19 @@ void SessionTable::RecordReply(Transaction& transaction, const RequestId& id, co
 }
 
 bool SessionTable::AllowUnloggedHandles(Transaction& transaction, ClientId client) {
-  const auto entry = sessions_.find(client);
-  if (entry == sessions_.end() || entry->second.record.state != SessionState::kActive) return false;
-  Session& session = entry->second;
-  if (!std::exchange(session.record.has_unlogged_handles, true)) {
-    StoreRecord(client, session.record);
-    session.unlogged_handle_batch = state_.GetOpenBatch();
+  Session* session = FindSession(client);
+  if (session == nullptr || session->record.state != SessionState::kActive) return false;
+  if (!std::exchange(session->record.has_unlogged_handles, true)) {
+    StoreRecord(client, session->record);
+    session->unlogged_handle_batch = state_.GetOpenBatch();
   }
-  transaction.DependOnBatch(session.unlogged_handle_batch);
+  transaction.DependOnBatch(session->unlogged_handle_batch);
   return true;
 }
 
 bool SessionTable::HasUnloggedHandles(ClientId client) const {
-  const auto entry = sessions_.find(client);
-  return entry != sessions_.end() && entry->second.record.has_unlogged_handles;
+  const Session* session = FindSession(client);
+  return session != nullptr && session->record.has_unlogged_handles;
 }
 
 std::vector<ClientId> SessionTable::ListUnloggedHandleOwners() const {
@@ -296,6 +304,7 @@ void SessionTable::ExpireSessions() {
         (state == SessionState::kClosed && now - session.request_time > kClosedSessionRetention)) {
       EraseReplies(transaction, client, session, UINT64_MAX);
       transaction.Erase(MakeKey(Table::kSession, client));
+      session_index_.erase(client);
       entry = sessions_.erase(entry);
       continue;
     }

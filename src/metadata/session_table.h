@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <array>
 
@@ -57,6 +58,8 @@ class SessionTable {
     uint64_t unlogged_handle_batch = 0;                        // Has set SessionRecord::has_unlogged_handles.
   };
 
+  // Returns null if the client has no session.
+  Session* FindSession(ClientId client) const;
   // Reading all at once could outlast the leader's lease.
   void LoadPage(KeyRange range);
   absl::btree_set<uint64_t>& GetReplySequences(Transaction& transaction, ClientId client, Session& session);
@@ -79,6 +82,7 @@ class SessionTable {
   const ClusterState& cluster_;
   AppendLeases append_leases_{state_.executor()};
   std::map<ClientId, Session> sessions_;
+  absl::flat_hash_map<ClientId, Session*> session_index_;  // Spares each request a walk of that tree.
   bool is_loaded_ = false;
   std::vector<ClientId> overdue_clients_;
   std::deque<ClientId> releasing_clients_;

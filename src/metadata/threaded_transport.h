@@ -1,4 +1,4 @@
-// A TCP transport whose incoming connections are served by a thread of their own.
+// A TCP transport whose incoming connections are served by threads of their own.
 #pragma once
 
 #include "rpc/event_loop.h"

@@ -20,6 +20,9 @@ struct TransportOptions {
   uint32_t max_io_thread_count = 0;
   uint32_t min_io_thread_count = 0;  // Used whatever the load.
 
+  // Unless it is negative, Listen accepts from this listening socket, which other transports may share.
+  int listening_descriptor = -1;
+
   // Limits on all incoming connections together. Further connections are refused. If incomplete requests
   // and unsent replies exceed `max_buffered_bytes`, the connections that have stalled for longest close.
   uint32_t max_connection_count = 100'000;

@@ -96,6 +96,12 @@ Result<ListeningSocket> OpenListeningSocket(const Address& address) {
   return MakeSystemError(error_number, "cannot listen on " + address);
 }
 
+Result<ListeningSocket> ShareListeningSocket(int descriptor, const Address& address) {
+  FileDescriptor duplicate(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
+  if (!duplicate) return MakeSystemError(errno, "cannot listen on " + address);
+  return ListeningSocket{std::move(duplicate), address};
+}
+
 Result<FileDescriptor> StartConnecting(SocketAddress address) {
   FileDescriptor descriptor = CreateSocket(address.storage.ss_family);
   // Name resolution and MUNGE each need a descriptor briefly, so a connection never takes the last one.

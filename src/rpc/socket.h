@@ -32,6 +32,8 @@ struct ListeningSocket {
 };
 
 Result<ListeningSocket> OpenListeningSocket(const Address& address);
+// Returns another descriptor of the socket `descriptor`, which listens on `address`.
+Result<ListeningSocket> ShareListeningSocket(int descriptor, const Address& address);
 // The socket becomes writable when the attempt ends; GetSocketError then gives its result.
 Result<FileDescriptor> StartConnecting(SocketAddress address);
 int GetSocketError(int descriptor);

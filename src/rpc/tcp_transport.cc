@@ -41,7 +41,9 @@ class TcpTransport final : public Transport, private ConnectionOwner {
 
   Result<Address> Listen(const Address& address, RequestHandler handler) override {
     RaiseDescriptorLimit();
-    Result<ListeningSocket> socket = OpenListeningSocket(address);
+    Result<ListeningSocket> socket = options_.listening_descriptor < 0
+                                         ? OpenListeningSocket(address)
+                                         : ShareListeningSocket(options_.listening_descriptor, address);
     if (!socket) return ForwardError(socket);
     Listener& listener = listeners_.emplace_back(Listener{.handler = std::move(handler)});
     auto watch = reactor_.CreateWatch(std::move(socket->descriptor),
