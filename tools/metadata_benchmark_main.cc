@@ -278,7 +278,8 @@ class Benchmark {
       std::this_thread::sleep_for(100ms);
     }
     const ClusterMap map = Call(GetClusterStatusRequest()).map;
-    fmt::print("{} groups; the map has {} bytes\n", map.groups.size(), Encode(map).size());
+    fmt::print("{} groups; the map has {} bytes, of which a client begins with {}\n", map.groups.size(),
+               Encode(map).size(), Encode(SelectChanges(map, 0, {})).size());
     std::this_thread::sleep_for(1s);
   }
 

@@ -66,6 +66,7 @@ ChunkReader::ChunkReader(Executor& executor, Transport& transport, ClusterMapCac
 ChunkReader::~ChunkReader() = default;
 
 const CodeSet* ChunkReader::FindSet(const BaseRecord& base, const ChunkId& chunk) const {
+  map_cache_.FetchCodeSet(chunk.set.index);
   const CodeSetTable* table = map_cache_.map().FindCodeTable(chunk.set.table);
   if (table == nullptr || table->version < base.sets.table_version || chunk.set.index >= table->sets.size())
     return nullptr;

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "common/backoff.h"
-#include "protocol/cluster_messages.h"
 
 namespace fairfs {
 namespace {
@@ -17,6 +16,7 @@ constexpr Duration kMinRefreshInterval = 100ms;
 constexpr uint64_t kMinBulkGroupCount = 256;
 constexpr Duration kBulkFetchTimeout = 200ms;
 constexpr uint32_t kMaxFetchFailureCount = 50;
+constexpr uint32_t kMaxGroupCount = 1 << 22;  // Bounds the memory for the groups outside the selection.
 // Both lanes together stay far below the usual limit of 1,024 descriptors.
 constexpr size_t kMaxEagerShardCount = 128;
 
@@ -54,15 +54,53 @@ bool AreCodeTablesApplicable(const ClusterMap& map, const ClusterMapUpdate& upda
 
 bool IsApplicable(const ClusterMap& map, const ClusterMapUpdate& update) {
   const std::optional<size_t> disk_count = CountEntries(map.disks.size(), update.disks);
-  if (!disk_count || !CountEntries(map.groups.size(), update.groups)) return false;
-  if (!AreCodeTablesApplicable(map, update, *disk_count)) return false;
+  if (!disk_count || !AreCodeTablesApplicable(map, update, *disk_count)) return false;
   const auto is_known = [&](const GroupMember& member) { return member.disk.value < *disk_count; };
   return std::ranges::all_of(update.groups, [&](const GroupInfo& group) {
-    return !group.members.empty() && std::ranges::all_of(group.members, is_known);
+    return group.id.value < kMaxGroupCount && !group.members.empty() &&
+           std::ranges::all_of(group.members, is_known);
   });
 }
 
 }  // namespace
+
+void ClusterMapCache::SelectPage(uint32_t page) {
+  if (selection_ && selected_pages_.insert(page).second) selection_->pages.push_back(page);
+}
+
+void ClusterMapCache::FetchCodeSet(uint32_t index) {
+  if (index < kAlwaysSelectedSetCount) return;
+  SelectPage(kCodeSetPage);
+  RequireEntries(/*group_count=*/0);
+}
+
+void ClusterMapCache::RequestUpdate(const Address* address, Duration timeout, UpdateCallback done) {
+  GetClusterMapRequest request{map_.version, selection_};
+  // The leader encodes the first reply once for all clients.
+  if (selection_ && map_.version == 0) request.selection = MapSelection();
+  const size_t page_count = request.selection ? request.selection->pages.size() : 0;
+  auto apply = [this, page_count, done = std::move(done)](const Result<ClusterMapUpdate>& update) mutable {
+    // Otherwise the version would pass the changes of a page that has arrived since the request.
+    const bool is_covering = page_count >= CountKnownPages();
+    if (update && is_covering) ApplyUpdate(*update, page_count);
+    done(update ? Result<void>() : ForwardError(update), is_covering);
+  };
+  if (address == nullptr) return metadata_.SendOnce(request, timeout, std::move(apply));
+  SendRequest(transport_, *address, request, timeout, std::move(apply));
+}
+
+void ClusterMapCache::ApplyUpdate(const ClusterMapUpdate& update, size_t page_count) {
+  if (update.version < map_.version || (update.version == map_.version && page_count == CountKnownPages()))
+    return;
+  if (!IsApplicable(map_, update))
+    return spdlog::warn("ignored cluster map version {}, which names unknown disks or groups",
+                        update.version);
+  for (const GroupInfo& group : update.groups)
+    map_.groups.resize(std::max<size_t>(map_.groups.size(), group.id.value + 1));
+  map_.ApplyEntries(update);
+  if (selection_) selection_->known_page_count = page_count;
+  on_change_();
+}
 
 void ClusterMapCache::Poll(GroupId group, Duration min_interval) {
   const GroupInfo* info = map_.FindGroup(group);
@@ -70,42 +108,69 @@ void ClusterMapCache::Poll(GroupId group, Duration min_interval) {
   if (executor_.GetTime() - member_poll_time_ < min_interval) return;
   member_poll_time_ = executor_.GetTime();
   for (const GroupMember& member : info->members) {
-    SendRequest(transport_, map_.disks[member.disk.value].address, GetClusterMapRequest{map_.version},
-                kPollTimeout, [this](const Result<ClusterMapUpdate>& update) {
-                  ApplyUpdate(update);
-                  PollLeader(kLeaderPollInterval);
-                });
+    RequestUpdate(&map_.disks[member.disk.value].address, kPollTimeout,
+                  [this](const Result<void>&, bool) { PollLeader(kLeaderPollInterval); });
   }
 }
 
 void ClusterMapCache::PollShard(const Address& address) {
   if (std::exchange(is_polling_shard_, true)) return;
-  SendRequest(transport_, address, GetClusterMapRequest{map_.version}, kPollTimeout,
-              [this](const Result<ClusterMapUpdate>& update) {
-                is_polling_shard_ = false;
-                ApplyUpdate(update);
-              });
+  RequestUpdate(&address, kPollTimeout, [this](const Result<void>&, bool) { is_polling_shard_ = false; });
 }
 
 void ClusterMapCache::PollLeader(Duration min_interval) {
   if (is_polling_ || executor_.GetTime() - poll_time_ < min_interval) return;
   is_polling_ = true;
   poll_time_ = executor_.GetTime();
-  metadata_.SendOnce(GetClusterMapRequest{map_.version}, kPollTimeout,
-                     [this](const Result<ClusterMapUpdate>& update) { HandleFetchReply(update); });
+  RequestUpdate(nullptr, kPollTimeout,
+                [this, had_no_map = map_.version == 0](const Result<void>& result, bool) {
+                  HandleFetchReply(had_no_map && result && map_.version != 0);
+                });
 }
 
-void ClusterMapCache::FetchGroup(GroupId group) {
-  if (group.value < std::max<uint64_t>(map_.groups.size(), required_group_count_)) return;
-  required_group_count_ = uint64_t{group.value} + 1;
+void ClusterMapCache::FetchGroups(std::span<const GroupId> groups) {
+  for (const GroupId group : groups) {
+    if (group.value >= kAlwaysSelectedGroupCount) SelectPage(group.value / kGroupsPerPage);
+  }
+  RequireEntries(uint64_t{groups.back().value} + 1);
+}
+
+void ClusterMapCache::RequireEntries(uint64_t group_count) {
+  if (group_count <= std::max<uint64_t>(map_.groups.size(), required_group_count_) &&
+      CountPages() <= std::max(CountKnownPages(), required_page_count_)) {
+    return;
+  }
+  required_group_count_ = std::max(required_group_count_, group_count);
+  required_page_count_ = CountPages();
   failure_count_ = 0;
-  if (is_polling_ || map_.disks.empty() || required_group_count_ - map_.groups.size() < kMinBulkGroupCount)
-    return PollLeader(0s);
+  StartFetch();
+}
+
+void ClusterMapCache::StartFetch() {
+  const bool is_bulk = required_group_count_ >= map_.groups.size() + kMinBulkGroupCount ||
+                       required_page_count_ > CountKnownPages();
+  if (is_polling_ || map_.disks.empty() || !is_bulk) return PollLeader(0s);
   const DiskInfo& disk = map_.disks[executor_.GenerateRandom() % map_.disks.size()];
   if (!disk.IsPlaceable() || disk.is_slow) return PollLeader(0s);
   is_polling_ = true;
-  SendRequest(transport_, disk.address, GetClusterMapRequest{map_.version}, kBulkFetchTimeout,
-              [this](const Result<ClusterMapUpdate>& update) { HandleFetchReply(update); });
+  RequestUpdate(&disk.address, kBulkFetchTimeout,
+                [this](const Result<void>&, bool) { HandleFetchReply(/*is_first_map=*/false); });
+}
+
+void ClusterMapCache::HandleFetchReply(bool is_first_map) {
+  is_polling_ = false;
+  const bool lacks_pages = required_page_count_ > CountKnownPages();
+  if (!lacks_pages && required_group_count_ <= map_.groups.size()) return;
+  if (lacks_pages && is_first_map) return StartFetch();
+  if (++failure_count_ > kMaxFetchFailureCount) {
+    required_group_count_ = required_page_count_ = 0;
+    return;
+  }
+  // Any shard has the older pages, also while there is no leader.
+  executor_.ScheduleAfter(ComputeBackoff(executor_, failure_count_ - 1),
+                          [this, asks_shard = lacks_pages && failure_count_ % 2 == 0] {
+                            asks_shard ? StartFetch() : PollLeader(0s);
+                          });
 }
 
 void ClusterMapCache::Refresh(Callback<void> done) {
@@ -115,49 +180,28 @@ void ClusterMapCache::Refresh(Callback<void> done) {
 
 void ClusterMapCache::SendRefreshRequest() {
   if (refresh_waiters_.empty() || std::exchange(is_refreshing_, true)) return;
-  metadata_.SendOnce(
-      GetClusterMapRequest{map_.version}, kPollTimeout,
-      [this, waiters = std::exchange(refresh_waiters_, {})](const Result<ClusterMapUpdate>& update) mutable {
-        ApplyUpdate(update);
-        for (Callback<void>& waiter : waiters) waiter(update ? Result<void>() : ForwardError(update));
-        executor_.ScheduleAfter(kMinRefreshInterval, [this] {
-          is_refreshing_ = false;
-          SendRefreshRequest();
-        });
-      });
+  RequestUpdate(nullptr, kPollTimeout,
+                [this, waiters = std::exchange(refresh_waiters_, {})](const Result<void>& result,
+                                                                      bool is_covering) mutable {
+                  for (Callback<void>& waiter : waiters)
+                    is_covering ? waiter(result) : refresh_waiters_.push_back(std::move(waiter));
+                  executor_.ScheduleAfter(kMinRefreshInterval, [this] {
+                    is_refreshing_ = false;
+                    SendRefreshRequest();
+                  });
+                });
 }
 
 void ClusterMapCache::ConnectToShards(Lane lane) {
   if (std::exchange(is_lane_connected_[static_cast<size_t>(lane)], true)) return;
-  metadata_.SendOnce(GetClusterMapRequest{map_.version}, kPollTimeout,
-                     [this, lane](const Result<ClusterMapUpdate>& update) {
-                       ApplyUpdate(update);
-                       std::set<Address> addresses;
-                       for (const DiskInfo& disk : map_.disks) {
-                         if (disk.IsPlaceable()) addresses.insert(disk.address);
-                       }
-                       if (addresses.size() > kMaxEagerShardCount) return;
-                       for (const Address& address : addresses) transport_.Connect(address, lane);
-                     });
-}
-
-void ClusterMapCache::ApplyUpdate(const Result<ClusterMapUpdate>& update) {
-  if (update && !IsApplicable(map_, *update)) {
-    spdlog::warn("ignored cluster map version {}, which names unknown disks or groups", update->version);
-  } else if (update && map_.ApplyUpdate(*update)) {
-    on_change_();
-  }
-}
-
-void ClusterMapCache::HandleFetchReply(const Result<ClusterMapUpdate>& update) {
-  is_polling_ = false;
-  ApplyUpdate(update);
-  if (required_group_count_ <= map_.groups.size()) return;
-  if (++failure_count_ > kMaxFetchFailureCount) {
-    required_group_count_ = 0;
-    return;
-  }
-  executor_.ScheduleAfter(ComputeBackoff(executor_, failure_count_ - 1), [this] { PollLeader(0s); });
+  RequestUpdate(nullptr, kPollTimeout, [this, lane](const Result<void>&, bool) {
+    std::set<Address> addresses;
+    for (const DiskInfo& disk : map_.disks) {
+      if (disk.IsPlaceable()) addresses.insert(disk.address);
+    }
+    if (addresses.size() > kMaxEagerShardCount) return;
+    for (const Address& address : addresses) transport_.Connect(address, lane);
+  });
 }
 
 }  // namespace fairfs

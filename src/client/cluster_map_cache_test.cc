@@ -16,7 +16,7 @@ class ClusterMapCacheTest : public testing::Test {
         : transport(test.network_.CreateTransport(test.executor_, host)) {
       dispatcher.Register<GetClusterMapRequest>(
           [this](const Peer&, const GetClusterMapRequest& request, Callback<ClusterMapUpdate> done) {
-            ClusterMapUpdate update = map.GetChangesSince(request.known_version);
+            ClusterMapUpdate update = request.GetChanges(map);
             sent_group_count += update.groups.size();
             done(std::move(update));
           });
@@ -90,6 +90,54 @@ TEST_F(ClusterMapCacheTest, LargeFetchLeavesASilentShard) {
   cache_.FetchGroup(leader_.map.groups.back().id);
   executor_.RunFor(300ms);
   EXPECT_EQ(cache_.map().version, leader_.map.version);
+}
+
+TEST_F(ClusterMapCacheTest, LargeMapArrivesOnlyAsFarAsItIsNeeded) {
+  AddGroups(50'000);
+  shard_.map = leader_.map;
+  cache_.FetchGroup(GroupId{30'000});
+  executor_.RunFor(50ms);
+  EXPECT_NE(cache_.map().FindGroup(GroupId{30'000}), nullptr);
+  EXPECT_EQ(cache_.map().FindGroup(GroupId{20'000}), nullptr);
+  EXPECT_EQ(leader_.sent_group_count, 0);
+  EXPECT_EQ(shard_.sent_group_count, kAlwaysSelectedGroupCount - 1 + kGroupsPerPage);
+}
+
+TEST_F(ClusterMapCacheTest, EachKnownEntryIsCurrentForTheVersionDespiteReorderedReplies) {
+  AddGroups(3000);
+  CodeTableUpdate table = CodeTableUpdate::CopyHeader({.code = {.data_count = 1, .parity_count = 1}});
+  for (uint32_t index = 0; index < 2 * kAlwaysSelectedSetCount; ++index)
+    table.AddSet(index, {.members = {{DiskId{0}}, {DiskId{1}}}});
+  leader_.map.CommitChanges({.code_tables = {table}});
+  const auto draw_below = [&](size_t limit) {
+    return static_cast<uint32_t>(executor_.GenerateRandom() % limit);
+  };
+  network_.SetDeliveryPolicy([&](const Envelope&) { return Delivery{.delay = draw_below(30) * 1ms}; });
+  std::map<uint64_t, GroupId> changed_groups;  // By version.
+  cache_.SetChangeHandler([&] {
+    for (const auto& [version, id] : changed_groups) {
+      const GroupInfo* group = cache_.map().FindGroup(id);
+      ASSERT_TRUE(group == nullptr || version > cache_.map().version || group->modified_version >= version);
+    }
+  });
+  std::vector<GroupId> fetched_groups{GroupId{0}};
+  for (int step = 0; step < 600; ++step) {
+    GroupInfo group = leader_.map.groups[fetched_groups.back().value];
+    leader_.map.CommitChanges({.groups = {group}});
+    changed_groups[leader_.map.version] = group.id;
+    if (step % 7 == 0) shard_.map = leader_.map;
+    if (step % 20 == 0) cache_.FetchGroup(fetched_groups.emplace_back(GroupId{draw_below(4000)}));
+    if (step == 300) {
+      EXPECT_EQ(cache_.map().code_tables.at(0).sets.size(), kAlwaysSelectedSetCount);
+      cache_.FetchCodeSet(kAlwaysSelectedSetCount);
+    }
+    cache_.Poll(GroupId{0}, 0s);
+    cache_.Refresh([](const Result<void>&) {});
+    executor_.RunFor(3ms);
+  }
+  executor_.RunFor(2s);
+  for (const GroupId id : fetched_groups) EXPECT_NE(cache_.map().FindGroup(id), nullptr);
+  EXPECT_EQ(cache_.map().code_tables, leader_.map.code_tables);
 }
 
 }  // namespace

@@ -80,7 +80,7 @@ void LayoutCache::InstallView(FileView view, uint64_t request_number) {
     const uint64_t min_generation =
         cached == nullptr ? 0 : cached->layout().generation + (request_number == 0 ? 1 : 0);
     if (layout.generation < min_generation) continue;
-    context_.map_cache.FetchGroup(ListLayoutGroups(layout).back());
+    context_.map_cache.FetchGroups(ListLayoutGroups(layout));
     layouts_.insert_or_assign(index, Entry{StripeMap(std::move(layout)), request_number});
   }
   EvictLayouts(recent_index);

@@ -26,8 +26,9 @@ bool HoldWholeGroup(const ClusterMap& map, const std::set<ServerId>& servers) {
   const auto is_included = [&](const GroupMember& member) {
     return servers.contains(map.disks[member.disk.value].server);
   };
-  return std::ranges::any_of(
-      map.groups, [&](const GroupInfo& group) { return std::ranges::all_of(group.members, is_included); });
+  return std::ranges::any_of(map.groups, [&](const GroupInfo& group) {
+    return !group.members.empty() && std::ranges::all_of(group.members, is_included);
+  });
 }
 
 }  // namespace

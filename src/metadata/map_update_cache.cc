@@ -9,15 +9,19 @@ constexpr size_t kMaxByteCount = 40 * kMiB;
 
 }  // namespace
 
-const std::string& MapUpdateCache::EncodeChangesSince(uint64_t known_version) {
-  known_version = std::min(known_version, map_.version);
+const std::string& MapUpdateCache::EncodeChangesSince(uint64_t known_version,
+                                                      const std::optional<MapSelection>& selection) {
+  if (selection && !selection->pages.empty())
+    return uncached_encoding_ = Encode(SelectChanges(map_, known_version, *selection));
+  const std::pair key(std::min(known_version, map_.version), selection.has_value());
   const bool is_current = std::exchange(version_, map_.version) == map_.version;
-  if (is_current && encodings_.contains(known_version)) return encodings_.at(known_version);
+  if (is_current && encodings_.contains(key)) return encodings_.at(key);
   if (!is_current || byte_count_ >= kMaxByteCount) {
     encodings_.clear();
     byte_count_ = 0;
   }
-  const std::string& encoding = encodings_[known_version] = Encode(map_.GetChangesSince(known_version));
+  const std::string& encoding = encodings_[key] = Encode(
+      selection ? SelectChanges(map_, known_version, *selection) : map_.GetChangesSince(known_version));
   byte_count_ += encoding.size();
   return encoding;
 }

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "protocol/cluster_map.h"
+#include "protocol/map_selection.h"
 
 namespace fairfs {
 
@@ -14,12 +14,15 @@ class MapUpdateCache {
   // `map` must outlive this object.
   explicit MapUpdateCache(const ClusterMap& map) : map_(map) {}
 
-  const std::string& EncodeChangesSince(uint64_t known_version);
+  const std::string& EncodeChangesSince(uint64_t known_version,
+                                        const std::optional<MapSelection>& selection = std::nullopt);
 
  private:
   const ClusterMap& map_;
-  uint64_t version_ = 0;                       // Of `map_`, when `encodings_` was filled.
-  std::map<uint64_t, std::string> encodings_;  // By known version.
+  uint64_t version_ = 0;  // Of `map_`, when `encodings_` was filled.
+  // By known version, and by whether they are for the selection without pages.
+  std::map<std::pair<uint64_t, bool>, std::string> encodings_;
+  std::string uncached_encoding_;
   size_t byte_count_ = 0;
 };
 

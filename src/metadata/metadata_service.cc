@@ -89,7 +89,8 @@ Result<Message> MetadataService::ServeClusterMap(const Message& message) {
   // A client never returns to a lower version, but the restore may still be abandoned.
   if (leader_->IsAwaitingAttachment())
     return MakeError(ErrorCode::kUnavailable, "the restored cluster awaits `fairfs metadata attach`");
-  return Message{message.type, leader_->map_updates().EncodeChangesSince(request->known_version)};
+  return Message{message.type,
+                 leader_->map_updates().EncodeChangesSince(request->known_version, request->selection)};
 }
 
 // Every shard gets each change of the map, so this too avoids the dispatcher's encoding.

@@ -23,7 +23,9 @@ void Semaphore::Release(uint64_t count) {
 WorkerContext::WorkerContext(Executor& executor, Transport& transport, MigrationOptions options)
     : options_(std::move(options)),
       client_(executor, transport, {.metadata_addresses = options_.metadata_addresses}),
-      memory_(executor, options_.memory_bytes) {}
+      memory_(executor, options_.memory_bytes) {
+  client_.map_cache.SelectWholeMap();
+}
 
 std::shared_ptr<JobResources> WorkerContext::GetJobResources(JobId job) {
   std::erase_if(jobs_, [](const auto& entry) { return entry.second.expired(); });

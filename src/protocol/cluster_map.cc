@@ -48,6 +48,11 @@ ClusterMapUpdate ClusterMap::GetChangesSince(uint64_t known_version) const {
 
 bool ClusterMap::ApplyUpdate(const ClusterMapUpdate& update) {
   if (update.version <= version) return false;
+  ApplyEntries(update);
+  return true;
+}
+
+void ClusterMap::ApplyEntries(const ClusterMapUpdate& update) {
   version = update.version;
   UpsertEntries(update.disks, disks);
   UpsertEntries(update.groups, groups);
@@ -56,7 +61,6 @@ bool ClusterMap::ApplyUpdate(const ClusterMapUpdate& update) {
     if (changes.table.id.value == code_tables.size()) code_tables.emplace_back();
     changes.ApplyTo(code_tables.at(changes.table.id.value));
   }
-  return true;
 }
 
 void ClusterMap::CommitChanges(ClusterMapUpdate changes) {

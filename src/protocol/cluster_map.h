@@ -142,8 +142,9 @@ struct ClusterMap {
     return id.value < code_tables.size() ? &code_tables[id.value] : nullptr;
   }
   const DiskInfo* FindDisk(DiskId id) const { return id.value < disks.size() ? &disks[id.value] : nullptr; }
+  // In a client's map, a group outside its MapSelection has no members.
   const GroupInfo* FindGroup(GroupId id) const {
-    return id.value < groups.size() ? &groups[id.value] : nullptr;
+    return id.value < groups.size() && !groups[id.value].members.empty() ? &groups[id.value] : nullptr;
   }
 
   FileSystemIdentity GetIdentity() const {
@@ -153,6 +154,8 @@ struct ClusterMap {
   ClusterMapUpdate GetChangesSince(uint64_t known_version) const;
   // Applies the result of GetChangesSince(v), where v <= version. Returns false if `update` is not newer.
   bool ApplyUpdate(const ClusterMapUpdate& update);
+  // The same, whatever the version of `update`.
+  void ApplyEntries(const ClusterMapUpdate& update);
   // Applies new or changed entries as the next version. Used on the authoritative copy.
   void CommitChanges(ClusterMapUpdate changes);
   // Returns a new group with the id `id` on the current incarnations of two disks.

@@ -9,6 +9,7 @@
 #include "protocol/clock_reading.h"
 #include "protocol/cluster_map.h"
 #include "protocol/consensus_messages.h"
+#include "protocol/map_selection.h"
 #include "protocol/object.h"
 #include "protocol/scheduling_messages.h"
 #include "protocol/timings.h"
@@ -143,6 +144,11 @@ struct GetClusterMapRequest {
   using Reply = ClusterMapUpdate;
 
   uint64_t known_version = 0;
+  std::optional<MapSelection> selection;  // If absent, the whole map.
+
+  ClusterMapUpdate GetChanges(const ClusterMap& map) const {
+    return selection ? SelectChanges(map, known_version, *selection) : map.GetChangesSince(known_version);
+  }
 };
 
 struct FindDeletedFilesReply {

@@ -381,7 +381,7 @@ void StorageShard::RegisterDiskHandlers() {
   dispatcher_.Register<GetClusterMapRequest>([this](const Peer&, GetClusterMapRequest request, auto done) {
     // See MetadataService::ServeClusterMap. All groups are attached at once.
     if (!map().groups.empty() && IsDetached(map().groups.front())) return done(ClusterMapUpdate());
-    done(map().GetChangesSince(request.known_version));
+    done(request.GetChanges(map()));
   });
   dispatcher_.Register<GetLeaderSilenceRequest>([this](const Peer&, const auto&, auto done) {
     // The time since a restart says nothing about when an outage began.
