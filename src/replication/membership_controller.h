@@ -4,15 +4,10 @@
 #include "protocol/cluster_messages.h"
 #include "replication/background_rebalancer.h"
 #include "replication/disk_monitor.h"
+#include "replication/group_repair.h"
 #include "replication/slow_disk_detector.h"
 
 namespace fairfs {
-
-// For each group that is not settled. Times are on the clock of the DiskMonitor.
-struct RepairTimes {
-  Duration start_time{};
-  Duration choice_time{};  // When a disk last joined.
-};
 
 // Holds only soft state: a new leader constructs a new controller. Performs no I/O.
 class MembershipController {
@@ -42,11 +37,16 @@ class MembershipController {
   bool HasRecentReport(const DiskInfo& disk) const { return monitor_.IsConfirmedAfter(disk, {}); }
 
  private:
+  std::vector<GroupInfo> PlanGroupChanges(MapDraft& draft, bool checks_flash);
+
   DiskMonitor monitor_;
   SlowDiskDetector slow_disks_;
   TimePoint sequence_record_time_;
   TimePoint flash_check_time_;
-  std::map<GroupId, RepairTimes> repair_times_;
+  absl::flat_hash_map<GroupId, RepairTimes> repair_times_;
+  // Where the next step continues among the groups with a failed member, and among the other unsettled ones.
+  GroupId next_failed_group_;
+  GroupId next_copying_group_;
   uint64_t settled_version_ = 0;  // Every group was settled in this version of the map.
   BackgroundRebalancer rebalancer_;
 };

@@ -515,5 +515,30 @@ TEST_F(MembershipControllerTest, LargeClusterSpreadsARepairAndFindsItsFewDisksWi
   EXPECT_EQ(fail_disk(3), (std::set{DiskId{398}, DiskId{399}}));
 }
 
+TEST_F(MembershipControllerTest, FailoverOfManyGroupsTakesBoundedSteps) {
+  constexpr uint32_t kGroupCount = 10'000;
+  ClusterMapUpdate additions;
+  for (uint32_t id = 1; id < kGroupCount; ++id)
+    additions.groups.push_back(map_.BuildGroup(GroupId{id}, DiskId{0}, DiskId{1}));
+  map_.CommitChanges(additions);
+  const auto count_groups_of = [&](uint32_t disk) {
+    return std::ranges::count_if(
+        map_.groups, [&](const GroupInfo& group) { return group.FindMember(DiskId{disk}) != nullptr; });
+  };
+  silent_servers_.insert(0);
+  while (map_.disks[0].is_up) RunFor(50ms);
+  EXPECT_EQ(count_groups_of(0), kGroupCount - 1024);
+  RunFor(450ms);
+  EXPECT_EQ(count_groups_of(0), 0);
+
+  // An old image is known only in the step of its registration.
+  reports_[1].has_lost_records = true;
+  Restart(1);
+  RunFor(50ms);
+  EXPECT_TRUE(std::ranges::all_of(map_.groups, [](const GroupInfo& group) {
+    return std::ranges::count(group.incomplete_disks, DiskId{1}) == 1;
+  }));
+}
+
 }  // namespace
 }  // namespace fairfs
