@@ -18,8 +18,8 @@ using Clock = std::chrono::steady_clock;
 struct BenchmarkOptions {
   std::string directory = "/var/tmp";
   bool is_persistent = false;
-  std::vector<std::string> phases = {"populate", "create", "allocate", "mknod",   "stat", "storm",
-                                     "herd",     "shared", "large",    "silence", "wipe", "failover"};
+  std::vector<std::string> phases = {"populate", "create", "allocate", "mknod",   "stat", "storm",   "herd",
+                                     "shared",   "large",  "groups",   "silence", "wipe", "failover"};
   uint64_t file_count = 500'000;
   uint32_t thread_count = 4;
   uint32_t request_count = 1024;  // In flight.
@@ -127,6 +127,7 @@ class Benchmark {
     leader_pid_ = cluster_.GetPid("metadata", FindLeaderIndex(*loop_, client_));
     if (phase == "create") RunLoad(MakeCreateLoad("create+close"));
     if (phase == "allocate") MeasureAllocation();
+    if (phase == "groups") CreateAllGroups();
     if (phase == "silence") MeasureSilentServer();
     if (phase == "wipe") MeasureWipedFollower();
     if (phase == "mknod") RunLoad(MakeNodeLoad());
@@ -283,9 +284,8 @@ class Benchmark {
     std::this_thread::sleep_for(1s);
   }
 
-  // The maximum latency is the stall.
+  // The maximum latency is the stall. The phase "groups" creates the groups that must be repaired.
   void MeasureSilentServer() {
-    CreateAllGroups();
     RunLoad(MakeOpenLoad("open-before-silence", 2s));
     storage_loop_->PostFromAnyThread([this] { storage_.silent_server_count = 1; });
     RunLoad(MakeOpenLoad("open-with-silent-server", 5s));

@@ -15,6 +15,7 @@ TEST_F(LargeClusterClientTest, DataAcrossShortSegmentsSurvivesTruncationAndAPart
   ASSERT_EQ(size.CountShortSegments(), 2);
   for (uint64_t matching = 1; matching <= 31; ++matching)
     ASSERT_OK(Write(*wide, GetSegmentRange(16 * matching, size).begin, "x"));
+  executor.RunFor(1s);
   ASSERT_GT(servers.front().shard.map().groups.size(), kAlwaysSelectedGroupCount + 2 * kGroupsPerPage);
   EXPECT_EQ(Read(*Open(second, "wide"), GetSegmentRange(uint64_t{16} * 30, size).begin, 1), "x");
 
