@@ -27,6 +27,9 @@ Only the third was built. If the second access hurts small reads, larger checksu
 `chunk_benchmark` opens a 20 TB reference disk with tiny chunks, whose rows are like those of large ones. With 10,000 chunks that takes 0.5 s of disk time, 0.2 s of CPU time and 12 MiB;
 with 100,000 it takes 0.5 s, 0.8 s and 31 MiB. That extrapolates to 75 MiB for a full disk, plus the page cache of 32 MiB.
 
+Mid-sized files cost more. At 221 bytes for each further chunk, 14 TB of 64 MiB files under 8+2 would take about 0.45 GiB, if each has ten chunks and three for its first MiB.
+Files of 8 MiB would take over 3 GiB. Both figures are calculated, and omit the eviction records that stay in the write pool.
+
 The model test missed a planted omission of the seal's flush for 11 of its 12 seeds, because few crashes fall inside a seal. A second test cuts the power at every step of one.
 
 ## Eviction

@@ -33,6 +33,9 @@ A trace of each victim showed the causes:
 | The cleaner's turn is 12 seeks long, so a move takes one turn | 323 (with 16 seeks) | 326 (325 with seed 2) | 12 | 57.6 |
 | All disks start their moves at the same wall times, so blocking writers pause once | | 332 | 11 | 57.3 |
 
+On real processes, `log-lines` got 56.2 MiB/s. `mixed-lifetimes` ran for only 80 s: from second 40 on it got 316 MiB/s with a p99 of 11.9 ms, and the model
+316 in the same seconds. The model's rate rises later. `main-job.toml` got 3,077 MiB/s before and 3,072 after in the model, with a p99 of 11.4 and 11.9 ms.
+
 With a zone for each job the cleaner reads almost nothing. Of the remaining loss, the second write takes 6% of the disk's time, the moves' seeks 2%, checkpoints 2%,
 and the log's jumps between scattered zones 2%. The last two come from zones of 16 MiB, and would be far smaller on a real disk.
 
