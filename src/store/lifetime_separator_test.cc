@@ -16,6 +16,8 @@ constexpr JobId kCheckpointJob{1};
 constexpr std::array kOutputJobs = {JobId{2}, JobId{3}};
 // Not a multiple of the block size, so moves are unaligned and are split at the ends of zones.
 constexpr uint64_t kOutputPieceSize = 9000;
+// More than the survivors of one zone, which the cleaner writes.
+constexpr uint64_t kMinMoveBytes = 128 * kKiB;
 
 ObjectId MakeObject(uint64_t file) { return {GroupId{1}, FileId{file}}; }
 
@@ -112,19 +114,47 @@ TEST_F(LifetimeSeparatorTest, EachJobFillsZonesOfItsOwn) {
 TEST_F(LifetimeSeparatorTest, PowerLossAtAnyStepOfAMoveLosesNothing) {
   WriteCheckpoints(2 * kCheckpointsPerLap);
   max_latency = 2ms;
-  for (uint64_t round = 0; round < 40 && !HasFailure(); ++round) {
-    // A write outside the log that no read precedes is a move from memory.
+  for (uint64_t round = 0; round < 20 && !HasFailure(); ++round) {
     for (bool is_moving = false; !is_moving && !HasFailure();) {
-      const std::pair before(CountReadBytes(), scheduler->direct_write_bytes);
+      const uint64_t initial_bytes = scheduler->direct_write_bytes;
       WriteStep();
-      is_moving = CountReadBytes() == before.first && scheduler->direct_write_bytes != before.second;
+      is_moving = scheduler->direct_write_bytes >= initial_bytes + kMinMoveBytes;
     }
-    uint64_t task_count = round / 2;
+    uint64_t task_count = round;
     executor.RunUntil([&] { return task_count-- == 0; });
     Close();
     image->SimulatePowerLoss(round);
     ASSERT_OK(Open());
     VerifyOutputs();
+  }
+}
+
+TEST_F(LifetimeSeparatorTest, MovedDataIsDurableBeforeItsAddressIsLogged) {
+  WriteCheckpoints(2 * kCheckpointsPerLap);
+  device->SetMaxLatency(2ms);
+  // The disk after each of its operations, from the start of a move until its entries are durable.
+  std::vector<MemoryImage> snapshots;
+  while (snapshots.empty() && !HasFailure()) {
+    WriteStep();
+    const uint64_t initial_bytes = scheduler->direct_write_bytes;
+    size_t unflushed_count = 0;
+    executor.RunUntil(
+        [&] {
+          const bool is_moving = scheduler->direct_write_bytes >= initial_bytes + kMinMoveBytes;
+          const size_t count = image->CountUnflushedWrites();
+          if (is_moving && std::exchange(unflushed_count, count) < count) snapshots.push_back(*image);
+          return false;
+        },
+        30ms);
+  }
+  for (const MemoryImage& snapshot : snapshots) {
+    for (uint64_t seed = 0; seed < 16 && !HasFailure(); ++seed) {
+      Close();
+      *image = snapshot;
+      image->SimulatePowerLoss(seed);
+      ASSERT_OK(Open());
+      VerifyOutputs();
+    }
   }
 }
 
