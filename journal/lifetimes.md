@@ -49,6 +49,7 @@ Letting reads preempt the cleaner matters where it still runs. By itself it lowe
   Until then the oldest writes just leave memory, so a log that never needs cleaning pays nothing.
 
 The open zones are limited by the free space, and are closed before a write is refused.
+A planted omission of the move's flush passed the model test and the random power losses. A test that cuts the power after each write of a move finds it.
 
 ## Flash
 
