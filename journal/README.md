@@ -13,6 +13,7 @@ the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each
 - [The checkpoint among other jobs: anticipation and placement margin](anticipation.md)
 - [Blocking jobs beside a stream](blocking-jobs.md)
 - [Requests that gather at one disk](gathered-requests.md)
+- [Measuring what a job has in flight](bytes-in-flight.md)
 - [A light job kept its excess share of the metadata log](metadata-log-share.md)
 - [The gap between the model and real processes](cpu-scheduling.md)
 - [The baseline](baseline.md)

@@ -40,6 +40,6 @@ The three tests above began to fail when shards and leaders drew one more random
 | Wide writer, seeds 1 to 3 | 95% | 95.5, 93.6 and 95.5%, with the same dip | 525bd78: 93.1, 93.8 and 94.7%; seed 6 gives 79.6% |
 
 All three are slightly worse in the later commits, and these samples cannot tell whether that is chance. No fix was found, so **their passing tests were loosened** to 2.5 s, 3 s and 90%.
-The original bounds are now expected failures of SHARE3, SHARE8 and SHARE300, over several seeds. Restore them with the fixes.
+The original bounds are now expected failures of SHARE3, SHARE8 and SHARE300, over several seeds. [Later fixes](bytes-in-flight.md) restored all four bounds of this section.
 
 With the fix of the late rounds, an admitted request of random mix 7 waits 2.14 s; before it, under 2 s. That seed's bound was likewise **loosened** to 2.5 s, and is an expected failure of SHARE2.

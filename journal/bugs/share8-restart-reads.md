@@ -1,4 +1,4 @@
-# SHARE8: restart reads wait after their share falls (open)
+# SHARE8: restart reads wait after their share falls
 
 **Found by** a model tester, who reproduced a known issue. Reads of a restart took over 2 s after a heavier job had arrived. In virtual time the slowest takes 4.2 s.
 
@@ -14,7 +14,7 @@ The slowest read took 1.2 to 1.5 s for eight seeds. But seed 7 of `RandomMixTest
 Of 160 mixes (`--first-seed 50001 --max-disks 8 --max-jobs 40 --disk-rate 32MiB --duration-s 12`), 5 had a job below 0.8 and 43 a wait over 2 s.
 The unchanged code has 4 and 41, and 3 and 41 with one constant changed by 0.1%. The client's changes alone do not affect those mixes, and leave 2 to 4 s.
 
-**Test.** `OpenBugTest.Share8RestartReadsWaitAfterTheShareFalls`, which is expected to fail.
+**Test.** `WaitTest.Restart*`.
 
 **Seed 7 of `RandomMixTest`.** Its worst job is owed 31 requests in a window, and they gather at one disk whose level is about 12% lower than the others'. Unrelated changes of the scheduler
 moved its share to either side of 0.8, down to 0.75, with or without the forgiveness. So the forgiveness is not the cause.
@@ -23,3 +23,7 @@ moved its share to either side of 0.8, down to 0.75, with or without the forgive
 
 `LogOrderReader` now reports each read's wait and sends overdue extents at once, and [an overdraft](../gathered-requests.md) admits them. With 0.7 s of the later share in flight the bound
 holds in `WaitTest.Restart*`, and for two of three seeds of the workload (2.3 s for the third). With 1 s it does not. Batches of extents use neither the other replica nor the minimum latency.
+
+## Fixed
+
+[The deadline now counts the client's wait](../bytes-in-flight.md#four-bounds-that-had-been-loosened) after a sharp fall of the share.

@@ -84,19 +84,22 @@ std::optional<ServiceReceipt> AdmissionController::ReserveOrDefer(const RequestT
                                     ConvertToSeconds(kMinRetryDelay), ConvertToSeconds(kMaxRetryDelay)));
   cohort.bytes += bytes;
   cohort.expiry_time = std::max(cohort.expiry_time, now + retry_delay + kRoundTime);
-  queue_.RecordDeferral(tag.job, tag.client_wait, retry_delay);
-  const double window_bytes = std::clamp<double>(allowance.allowed_bytes, 0, max_admitted_bytes_);
-  return ServiceReceipt{.is_admitted = false,
-                        .retry_delay = retry_delay,
-                        .window_bytes = std::max(static_cast<uint64_t>(window_bytes), bytes)};
+  uint64_t deferred_bytes = 0;
+  for (const auto& [key, other] : cohorts) deferred_bytes += other.bytes;
+  queue_.RecordDeferral(tag.job, tag.client_wait, retry_delay, deferred_bytes);
+  return ServiceReceipt{
+      .is_admitted = false, .retry_delay = retry_delay, .window_bytes = ComputeWindow(allowance, bytes)};
+}
+
+uint64_t AdmissionController::ComputeWindow(const ByteAllowance& allowance, uint64_t request_bytes) const {
+  const double bytes = std::max(allowance.allowed_bytes, allowance.min_window_bytes);
+  return std::max(static_cast<uint64_t>(std::min<double>(bytes, max_admitted_bytes_)), request_bytes);
 }
 
 uint64_t AdmissionController::Release(const RequestTag& tag, bool is_write, uint64_t bytes) {
   FAIRFS_CHECK(admitted_bytes_ >= bytes);
   admitted_bytes_ -= bytes;
-  const ByteAllowance allowance = ComputeAllowance(tag, is_write, bytes);
-  return std::max(static_cast<uint64_t>(std::clamp<double>(allowance.allowed_bytes, 0, max_admitted_bytes_)),
-                  bytes);
+  return ComputeWindow(ComputeAllowance(tag, is_write, bytes), bytes);
 }
 
 void AdmissionController::CancelWrite(JobId job, uint64_t bytes) {

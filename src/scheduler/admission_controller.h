@@ -37,6 +37,7 @@ class AdmissionController {
 
   std::optional<ServiceReceipt> ReserveOrDefer(const RequestTag& tag, bool is_write, uint64_t bytes);
   ByteAllowance ComputeAllowance(const RequestTag& tag, bool is_write, uint64_t bytes);
+  uint64_t ComputeWindow(const ByteAllowance& allowance, uint64_t request_bytes) const;
   void ExpireCohorts(TimePoint now);
 
   Executor& executor_;

@@ -27,7 +27,8 @@ bool IsValidUsage(const UsageList& usage) {
            return is_valid_rate(entry.cost_per_s) && is_valid_rate(entry.bytes_per_s) &&
                   is_valid_rate(entry.entitled_cost_per_s) && is_valid_rate(entry.wait_cost_per_s) &&
                   is_valid_rate(entry.occupied_disk_count) && is_valid_rate(entry.protected_disk_count) &&
-                  is_valid_rate(entry.protected_cost_per_s) && is_valid_rate(entry.min_latency_s);
+                  is_valid_rate(entry.protected_cost_per_s) && is_valid_rate(entry.min_latency_s) &&
+                  is_valid_rate(entry.pending_bytes);
          });
 }
 

@@ -40,6 +40,10 @@ constexpr Duration kMaxLimitDelay = 2 * kRoundTime;
 // The part of a request's wait in its client that counts towards the disk's lead on the job's limit. With
 // kMaxClientAge, the lead that admitted an old request would fall before that request is served.
 constexpr Duration kMaxLimitedClientAge = 60s;
+// Bounds what one request adds to the estimate of its job's bytes in flight.
+constexpr Duration kMaxCountedClientWait = 10s;
+// By this age, a deferred request is part of that estimate on all disks.
+constexpr Duration kCountedDeferralAge = 4 * kRoundTime;
 // A request that has waited this long counts towards its job's overdraft.
 constexpr double kSlowWaitSeconds = 0.9;
 constexpr double kPromisedWaitSeconds = 2;
@@ -98,6 +102,8 @@ void FairQueue::RecordArrival(const RequestTag& tag, bool is_write, uint64_t byt
   if (!flow.head() && !TagQueue::IsAtLimit(flow, now)) flow.exempt_bytes = flow.request_bytes;
   const Duration client_wait = std::clamp<Duration>(
       tag.client_wait, 0s, flow.share().limit_bytes_per_s > 0 ? kMaxLimitedClientAge : kMaxClientAge);
+  flow.in_flight.round_client_byte_seconds +=
+      flow.request_bytes * ConvertToSeconds(std::clamp<Duration>(tag.client_wait, 0s, kMaxCountedClientWait));
   if (client_wait >= kRoundTime) {
     auto& delayed = flow.delayed_requests;
     while (!delayed.empty() && delayed.back().second >= now - client_wait) delayed.pop_back();
@@ -141,6 +147,7 @@ QueueHead FairQueue::BuildHead(const Flow& flow, const Backlog& backlog) const {
       .is_aging = options_.is_aging_enabled,
       .is_exempt_from_limit = flow.exempt_bytes > 0,
       .is_suspended = flow.is_suspended};
+  head.has_end_to_end_deadline = flow.gathering.has_end_to_end_deadline;
   if (options_.is_coordination_enabled && backlog.fragment_count >= kMinStripedFragmentCount)
     head.ordering_key = backlog.ordering_key;
   return head;
@@ -152,8 +159,9 @@ void FairQueue::SetBacklog(JobId job, const std::optional<Backlog>& backlog) {
   if (flow.head()) flow.round.backlog_seconds += ConvertToSeconds(now - flow.backlog_time);
   flow.backlog_time = now;
   std::optional<QueueHead> head;
-  flow.queued_cost = 0;
+  flow.queued_cost = flow.in_flight.queued_bytes = 0;
   if (backlog) {
+    flow.in_flight.queued_bytes = kCopyFraction * backlog->write_bytes + backlog->read_bytes;
     flow.queued_cost = EstimateCost(/*is_write=*/true, backlog->write_bytes, 0) +
                        EstimateCost(/*is_write=*/false, backlog->read_bytes, backlog->read_count);
     head = BuildHead(flow, *backlog);
@@ -294,14 +302,15 @@ ByteAllowance FairQueue::ComputeAllowance(const RequestTag& tag, bool is_write, 
         flow.cluster_cost > 0
             ? std::clamp(flow.GetMeanWaitSeconds() / (2 * kAdmittedSeconds), 1 / kMaxPoolingFactor, 1.0)
             : 1;
-    allowance =
-        tags_.ComputeAllowance(flow,
-                               {.wait_seconds = wait_seconds,
-                                .request_cost = flow.request_cost,
-                                .client_wait = std::clamp<Duration>(tag.client_wait, 0s, kMaxClientAge),
-                                .multiplier = std::min(flow.estimator.GetMultiplier(), disk_count) * depth,
-                                .bytes_per_cost = flow.request_bytes / flow.request_cost},
-                               now);
+    allowance = tags_.ComputeAllowance(
+        flow,
+        {.wait_seconds = wait_seconds,
+         .request_cost = flow.request_cost,
+         .client_wait = std::clamp<Duration>(tag.client_wait, 0s, kMaxClientAge),
+         .multiplier = std::min(flow.estimator.GetMultiplier(), disk_count) * depth,
+         .bytes_per_cost = flow.request_bytes / flow.request_cost,
+         .ignores_limit = flow.gathering.has_end_to_end_deadline && tag.client_wait >= kCountedDeferralAge},
+        now);
     // The virtual time advances only with service, so an idle disk accepts any job.
     const bool is_idle =
         queued_seconds_ < ConvertToSeconds(costs_.slice_time) && now >= anticipation_end_time_;
@@ -310,7 +319,8 @@ ByteAllowance FairQueue::ComputeAllowance(const RequestTag& tag, bool is_write, 
   if (!options_.is_admission_enabled) allowance.cost = std::numeric_limits<double>::infinity();
   const double bytes_per_cost = std::max<double>(bytes, 1) / flow.request_cost;
   return {allowance.cost * bytes_per_cost, (flow.queued_cost + flow.reserved_cost) * bytes_per_cost,
-          allowance.cost_per_s * bytes_per_cost, ComputeOverdraftAllowance(flow) * bytes_per_cost};
+          allowance.cost_per_s * bytes_per_cost, ComputeOverdraftAllowance(flow) * bytes_per_cost,
+          flow.gathering.has_end_to_end_deadline ? flow.in_flight.total_bytes : 0};
 }
 
 // A sequential process sends each request to another disk, which learns of the previous ones only from the
@@ -336,13 +346,15 @@ void FairQueue::ReserveBytes(JobId job, bool is_write, int64_t bytes) {
   UpdateQueuedTime(flow);
 }
 
-void FairQueue::RecordDeferral(JobId job, Duration client_wait, Duration retry_delay) {
+void FairQueue::RecordDeferral(JobId job, Duration client_wait, Duration retry_delay,
+                               uint64_t deferred_bytes) {
   const TimePoint now = executor_.GetTime();
   Flow& flow = TouchFlow(job, now);
   if (client_wait >= flow.max_deferred_wait) {
     flow.max_deferred_wait = client_wait;
     flow.max_deferred_wait_expiry_time = now + retry_delay + kRoundTime;
   }
+  flow.in_flight.deferred_bytes = static_cast<double>(deferred_bytes);
   flow.deferral_end_time = std::max(flow.deferral_end_time, now + retry_delay);
 }
 

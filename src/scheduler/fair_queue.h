@@ -58,6 +58,8 @@ struct ByteAllowance {
   double queued_bytes = 0;
   double bytes_per_s = 1;
   double overdraft_bytes = 0;  // If positive, what the job may have queued whatever its debt.
+  // The lowest ServiceReceipt::window_bytes. A request that a window holds back has no deadline.
+  double min_window_bytes = 0;
 };
 
 struct TurnCounters {
@@ -94,7 +96,8 @@ class FairQueue {
   Duration ComputeLimitDelay(JobId job, uint64_t bytes) const;
   // Counts `bytes` as queued until they arrive or the round ends. A negative value takes that back.
   void ReserveBytes(JobId job, bool is_write, int64_t bytes);
-  void RecordDeferral(JobId job, Duration client_wait, Duration retry_delay);
+  // `deferred_bytes` covers all requests of the job that are expected to return.
+  void RecordDeferral(JobId job, Duration client_wait, Duration retry_delay, uint64_t deferred_bytes);
   // These are for ServiceReceipt::is_bottleneck and ServiceReceipt::min_latency.
   bool IsBottleneck(JobId job) const;
   Duration GetMinLatency(JobId job) const;
@@ -147,6 +150,7 @@ class FairQueue {
   void UpdateSuspensions(TimePoint now);
   // Returns the cost for ByteAllowance::overdraft_bytes.
   double ComputeOverdraftAllowance(const Flow& flow) const;
+  void UpdateInFlightEstimate(Flow& flow, TimePoint now) const;
   void UpdateOverdrafts(TimePoint now);
 
   Executor& executor_;

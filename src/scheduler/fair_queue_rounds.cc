@@ -55,6 +55,7 @@ Flow& FairQueue::ListFlow(JobId job, TimePoint now) {
     RecordRequestSize(flow, /*is_write=*/true,
                       costs_.streaming_bytes_per_s * ConvertToSeconds(costs_.slice_time));
   flow.average = {};
+  flow.in_flight = {};
   flow.gathering = {};
   flow.coscheduling = {};
   flow.is_suspended = false;
@@ -160,7 +161,8 @@ UsageList FairQueue::CloseRound() {
          .disk_count = 1,
          .backlogged_disk_count = flow->average.backlog_seconds > kMinBackloggedFraction ? 1U : 0U,
          .contended_disk_count = is_contended ? 1U : 0U,
-         .min_latency_s = static_cast<float>(flow->gathering.min_latency_seconds)});
+         .min_latency_s = static_cast<float>(flow->gathering.min_latency_seconds),
+         .pending_bytes = static_cast<float>(flow->in_flight.pending_bytes)});
     flow->coscheduling.CloseRound(closed_round_time_, round.backlog_seconds, executor_.GetWallTime(),
                                   usage.back());
   }
@@ -235,6 +237,8 @@ void FairQueue::SetClusterUsage(const UsageList& usage, uint32_t cluster_disk_co
     if (cost > 0) flow.disk_phase = ConvertToFraction(executor_.GenerateRandom());
     flow.gathering.cluster_min_latency_seconds =
         std::min<double>(entry.min_latency_s, ConvertToSeconds(kMaxMinLatency));
+    flow.in_flight.cluster_pending_bytes = entry.pending_bytes;
+    flow.in_flight.cluster_bytes_per_s = entry.bytes_per_s;
     flow.cluster_disk_count = flow.cluster_disk_count * decay + entry.disk_count;
     flow.cluster_contended_disk_count =
         flow.cluster_contended_disk_count * decay + entry.contended_disk_count;

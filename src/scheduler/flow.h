@@ -31,6 +31,20 @@ struct FlowAverage : FlowUse {
   }
 };
 
+// The application bytes that a job has requested and not yet received. A copy of a write counts half.
+struct InFlightEstimate {
+  // For this disk.
+  double queued_bytes = 0;
+  double deferred_bytes = 0;             // Valid until Flow::deferral_end_time.
+  double round_client_byte_seconds = 0;  // The sizes of the open round's arrivals, times their client waits.
+  double client_bytes = 0;               // The recent mean of what waits in the clients.
+  double pending_bytes = 0;              // See JobUsage.
+  // For the cluster. The first two are the counters of the latest round.
+  double cluster_pending_bytes = 0;
+  double cluster_bytes_per_s = 0;
+  double total_bytes = 0;  // Rises at once, and falls gradually.
+};
+
 // A job whose requests gather at this disk has them admitted whatever its debt, and the deadline serves them.
 // Its clients then delay its other requests. See fair_queue_bottleneck.cc.
 struct GatheringState {
@@ -41,7 +55,8 @@ struct GatheringState {
   // The first and the latest service of a slow request, in a period without a long gap.
   TimePoint slow_start_time;
   TimePoint slow_end_time = TimePoint::min();
-  double in_flight_seconds = 0;            // The job's requests in the cluster, in seconds of its share.
+  double peak_share_cost_per_s = 0;        // A decaying maximum of JobTags::GetShareCostPerSecond.
+  bool has_end_to_end_deadline = false;    // See QueueHead.
   double min_latency_seconds = 0;          // What this disk asks for.
   double cluster_min_latency_seconds = 0;  // The highest that any disk asks for.
 };
@@ -88,6 +103,7 @@ struct Flow : JobTags {
   double cluster_contended_disk_count = 0;
   double cluster_sample_weight = 0;
 
+  InFlightEstimate in_flight;
   GatheringState gathering;
 
   FlowUse round;

@@ -23,6 +23,7 @@ UsageList MergeUsage(const UsageList& left, const UsageList& right) {
     sum.protected_cost_per_s += other->protected_cost_per_s;
     sum.contended_disk_count += other->contended_disk_count;
     sum.min_latency_s = std::max(sum.min_latency_s, other->min_latency_s);
+    sum.pending_bytes += other->pending_bytes;
     ++other;
   }
   merged.insert(merged.end(), other, right.end());

@@ -25,6 +25,8 @@ struct JobUsage {
   float protected_cost_per_s = 0;     // The part of `cost_per_s` that it received then.
   uint32_t contended_disk_count = 0;  // The disks at which another job waits most of the time.
   float min_latency_s = 0;            // The highest that any disk asks for. See ServiceReceipt.
+  float pending_bytes =
+      0;  // Queued at the disks at the end of the round, or waiting for them in the clients.
 };
 
 // In increasing order of job id.

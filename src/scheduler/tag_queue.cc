@@ -51,6 +51,10 @@ TimePoint AdvanceRateTag(TimePoint tag, double bytes, double bytes_per_s) {
   return tag + ConvertFromSeconds(std::min(bytes / bytes_per_s, kMaxRateStepSeconds));
 }
 
+TimePoint GetEndToEndDeadline(const QueueHead& head) {
+  return head.arrival_time - head.client_wait + TagQueue::kMaxDeadlineWait;
+}
+
 }  // namespace
 
 TimePoint JobTags::GetLimitTime() const {
@@ -149,6 +153,8 @@ void TagQueue::SetEntitlement(JobTags& job, const Entitlement& entitlement, Time
   UpdateLimit(job, entitlement, now);
   const double tag_per_s = entitlement.cost_per_s / share.weight;
   const double floor_multiplier = entitlement.cost_per_s / entitlement.floor_cost_per_s;
+  // The part of the estimate that a fall of the share cancels. The bound on credit must not restore it.
+  double cancelled_tag = 0;
   if (job.tag_per_s_ > 0) {
     // Credit keeps its length in seconds. A debt from a time of plenty must not last for long.
     const double ratio = tag_per_s / job.tag_per_s_;
@@ -157,6 +163,7 @@ void TagQueue::SetEntitlement(JobTags& job, const Entitlement& entitlement, Time
       return virtual_time_ + (tag - virtual_time_) * factor;
     };
     job.weight_tag_ = rescale(job.GetWeightTag()) - job.estimated_cost_ / share.weight;
+    cancelled_tag = job.estimated_cost_ / share.weight * std::max(0.0, 1 - ratio);
     job.floor_tag_ = virtual_time_ + (rescale(job.floor_tag_) - virtual_time_) *
                                          std::min(1.0, floor_multiplier / job.floor_multiplier_);
   } else {
@@ -172,7 +179,8 @@ void TagQueue::SetEntitlement(JobTags& job, const Entitlement& entitlement, Time
 
   const double max_credit =
       kMaxCreditSeconds * tag_per_s + job.GetAdmissionOffset(job.request_cost_, /*disk_phase=*/1);
-  job.weight_tag_ = std::clamp(job.weight_tag_, virtual_time_ - max_credit, virtual_time_ + job.GetMaxDebt());
+  job.weight_tag_ = std::clamp(job.weight_tag_, virtual_time_ - max_credit - cancelled_tag,
+                               virtual_time_ + job.GetMaxDebt());
   job.floor_tag_ = std::max(job.floor_tag_, virtual_time_ - job.GetFloorOffset(job.request_cost_));
   const Duration slack = ConvertFromSeconds(kMaxCreditSeconds);
   job.limit_tag_ = std::max(job.limit_tag_, now - slack / 2);
@@ -191,8 +199,12 @@ void TagQueue::RestartJob(JobTags& job, Duration idle_time, TimePoint now) {
 void TagQueue::SetHead(JobTags& job, const std::optional<QueueHead>& head, TimePoint now) {
   UnindexJob(job);
   if (job.head_) by_arrival_.erase({job.head_->arrival_time, job.job_});
+  if (job.head_ && job.head_->has_end_to_end_deadline)
+    by_end_to_end_deadline_.erase({GetEndToEndDeadline(*job.head_), job.job_});
   job.head_ = head;
   if (head) by_arrival_[{head->arrival_time, job.job_}] = &job;
+  if (head && head->has_end_to_end_deadline)
+    by_end_to_end_deadline_[{GetEndToEndDeadline(*head), job.job_}] = &job;
   IndexJob(job, now);
 }
 
@@ -252,6 +264,8 @@ TagChoice TagQueue::ChooseJob(TimePoint now) {
   JobTags* first = by_tag_.empty() ? nullptr : by_tag_.begin()->second;
   if (JobTags* oldest = FindOldestJob(); oldest && oldest->head_->arrival_time + deadline_wait_ <= now)
     return {oldest, TurnReason::kDeadline};
+  if (!by_end_to_end_deadline_.empty() && by_end_to_end_deadline_.begin()->first.first <= now)
+    return {by_end_to_end_deadline_.begin()->second, TurnReason::kDeadline};
   if (!by_reservation_.empty() && by_reservation_.begin()->first.first <= now)
     return {by_reservation_.begin()->second, TurnReason::kReservation};
   if (first && first->head_->ordering_key) {
@@ -272,7 +286,9 @@ JobTags* TagQueue::FindPreemptingJob() const {
 
 TimePoint TagQueue::GetRetryTime() const {
   if (by_arrival_.empty()) return TimePoint::max();
-  const TimePoint deadline = by_arrival_.begin()->first.first + deadline_wait_;
+  TimePoint deadline = by_arrival_.begin()->first.first + deadline_wait_;
+  if (!by_end_to_end_deadline_.empty())
+    deadline = std::min(deadline, by_end_to_end_deadline_.begin()->first.first);
   return by_limit_.empty() ? deadline : std::min(by_limit_.begin()->first.first, deadline);
 }
 
@@ -310,7 +326,7 @@ Allowance TagQueue::ComputeAllowance(const JobTags& job, const AllowanceQuery& q
         AdvanceRateTag(job.reservation_tag_, job.estimated_cost_ * job.bytes_per_cost_, rate);
     allowance = std::ranges::max(allowance, compute_rate_allowance(time, rate), {}, &Allowance::cost);
   }
-  if (const double rate = job.share_.limit_bytes_per_s; rate > 0) {
+  if (const double rate = job.share_.limit_bytes_per_s; rate > 0 && !query.ignores_limit) {
     Allowance limit = compute_rate_allowance(job.GetLimitTime(), rate);
     // A large request is admitted only when it is due, because other disks learn of it only when it is
     // served.

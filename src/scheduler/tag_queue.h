@@ -13,8 +13,10 @@ namespace fairfs {
 // The waiting work of a job.
 struct QueueHead {
   TimePoint arrival_time;  // Of the oldest request.
-  // The wait of that request in its client. It counts as age, but not towards the deadline.
+  // The wait of that request in its client. It counts as age.
   Duration client_wait{};
+  // If true, the job is also served once that request's age, with `client_wait`, reaches kMaxDeadlineWait.
+  bool has_end_to_end_deadline = false;
   double penalty_seconds = 0;  // Added to the tag, in seconds of the job's share.
 
   // Present if the next request is a fragment of an operation that spans many disks.
@@ -116,6 +118,7 @@ struct AllowanceQuery {
   Duration client_wait{};
   double multiplier = 1;      // The job's cluster-wide cost for each unit of cost on this disk.
   double bytes_per_cost = 1;  // Of the request.
+  bool ignores_limit = false;
 };
 
 // The cost on this disk that a job may have queued, and the rate at which the queue drains.
@@ -203,6 +206,7 @@ class TagQueue {
   Index<TimePoint> by_reservation_;
   Index<TimePoint> by_limit_;  // The jobs at their limit, which are only in this and in `by_arrival_`.
   Index<TimePoint> by_arrival_;
+  Index<TimePoint> by_end_to_end_deadline_;
   Index<TimePoint> preempting_;
   Index<WallTime> by_ordering_key_;
 };

@@ -51,20 +51,42 @@ TEST(JobSettingsTest, NewLimitDoesNotStopARunningJob) {
   EXPECT_LT(simulation.GetRate(0, 10s, 24s), 1.2 * kMiB);
 }
 
+// The job has 1.9 s of its limit in flight. If the deadline served all of that, it would get 125%.
+TEST(JobSettingsTest, DeadlineDoesNotRaiseAJobAboveANewLimit) {
+  FairnessScenario scenario = MakeScenario(4, {MakeWriter("limited", 4, 60), MakeWriter("other", 1, 96)});
+  scenario.disks.assign(4, {.bandwidth_bytes_per_s = 16 * kMiB});
+  scenario.has_late_timers = true;
+  for (FairnessJob& job : scenario.jobs) {
+    job.pattern = FairnessPattern::kRandomWrite;
+    job.request_size = job.stripe_unit = 128 * kKiB;
+    job.input_size = 16 * kMiB;
+  }
+  for (scenario.seed = 1; scenario.seed <= 8; ++scenario.seed) {
+    Simulation simulation(scenario);
+    simulation.RunFor(3s);
+    simulation.UpdateSettings({.name = "limited", .weight = 4, .limit_bytes_per_s = 4 * kMiB});
+    simulation.RunFor(8s);
+    EXPECT_LT(simulation.GetRate(0, 5s, 11s) / (4 * kMiB), 1.12) << "seed " << scenario.seed;
+  }
+}
+
 TEST(JobSettingsTest, LimitedJobServesAllOfItsProcesses) {
   Simulation simulation(MakeLimitedReaderScenario(16, 64 * kKiB, 2 * kMiB));
   simulation.RunFor(30s);
   ExpectMinRate(simulation, 0, 0s, 2 * kMiB);
   EXPECT_LT(simulation.GetRate(0, 5s, 30s), 1.1 * 2 * kMiB);
-  // OpenBugTest has the bound of 2 s.
-  EXPECT_LT(MeasureMaxLatencySeconds(simulation, 0), 6);
+  EXPECT_LT(MeasureMaxLatencySeconds(simulation, 0), 2);
 }
 
 TEST(JobSettingsTest, ReaderWithOneSecondOfItsLimitInFlightHasBoundedLatency) {
-  Simulation simulation(MakeLimitedReaderScenario(16, 64 * kKiB, 2 * kMiB));
-  simulation.RunFor(120s);
-  // OpenBugTest has the bound of 2 s.
-  EXPECT_LT(MeasureMaxLatencySeconds(simulation, 0), 2.5);
+  FairnessScenario scenario = MakeLimitedReaderScenario(16, 64 * kKiB, 2 * kMiB);
+  for (scenario.seed = 1; scenario.seed <= 4; ++scenario.seed) {
+    SCOPED_TRACE(scenario.seed);
+    Simulation simulation(scenario);
+    simulation.RunFor(120s);
+    EXPECT_NEAR(simulation.GetRate(0, 5s, 120s) / (2 * kMiB), 1, 0.03);
+    EXPECT_LT(MeasureMaxLatencySeconds(simulation, 0), 2);
+  }
 }
 
 TEST(JobSettingsTest, LimitedJobWithLargeRequestsRunsSteadily) {

@@ -40,67 +40,6 @@ TEST(OpenBugTest, Share7SegmentedCheckpointCannotLeaveContendedDisks) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(ConvertToSeconds(max_latency), 0.8), "max_latency");
 }
 
-// The reader has about 1 s of its later share in flight.
-TEST(OpenBugTest, Share8RestartReadsWaitAfterTheShareFalls) {
-  FairnessScenario scenario =
-      MakeScenario(6, {MakeSegmentedReader("restart", kGiB), MakeWriter("writer", 8)});
-  scenario.disks.assign(6, {.bandwidth_bytes_per_s = 64 * kMiB});
-  scenario.jobs[0].process_count = 24;
-  scenario.jobs[0].stripe_unit = 64 * kKiB;
-  Simulation simulation(scenario);
-  RunWithArrival(simulation, 1500ms, 10s);
-  ExpectExcessiveLatency(simulation.GetLatencyPercentile(0, 1));
-}
-
-// These three show in only some seeds. See journal/late-counter-rounds.md.
-TEST(OpenBugTest, Share3ReaderWithOneSecondOfItsLimitInFlightMissesTheBound) {
-  FairnessScenario scenario = MakeScenario(16, {MakeSegmentedReader("archive", 512 * kMiB)});
-  scenario.disks.assign(16, kReferenceDisk);
-  scenario.has_late_timers = true;
-  scenario.jobs[0].request_size = 64 * kKiB;
-  scenario.jobs[0].settings.limit_bytes_per_s = 2 * kMiB;
-  Duration max_latency{};
-  for (scenario.seed = 1; scenario.seed <= 10 && max_latency < 2s; ++scenario.seed) {
-    Simulation simulation(scenario);
-    simulation.RunFor(120s);
-    max_latency = simulation.GetLatencyPercentile(0, 1);
-  }
-  ExpectExcessiveLatency(max_latency);
-}
-
-TEST(OpenBugTest, Share8RestartOfSixteenRanksMissesTheBoundWhenAHeavyWriterArrives) {
-  FairnessScenario scenario =
-      MakeScenario(6, {MakeSegmentedReader("restart", kGiB), MakeWriter("writer", 8)});
-  scenario.disks.assign(6, {.bandwidth_bytes_per_s = 64 * kMiB});
-  scenario.jobs[0].process_count = 16;
-  scenario.jobs[0].region_size = kGiB / 16;
-  scenario.jobs[0].stripe_unit = 64 * kKiB;
-  Duration max_latency{};
-  for (scenario.seed = 1; scenario.seed <= 10 && max_latency < 2s; ++scenario.seed) {
-    Simulation simulation(scenario);
-    RunWithArrival(simulation, 1500ms, 12s);
-    max_latency = simulation.GetLatencyPercentile(0, 1);
-  }
-  ExpectExcessiveLatency(max_latency);
-}
-
-TEST(OpenBugTest, Share300WideWriterBesideANarrowOneMissesTheAimOf95Percent) {
-  FairnessScenario scenario = MakeScenario(32, {MakeWriter("wide", 1, 512), MakeWriter("narrow", 1, 64)});
-  scenario.disks.assign(32, kReferenceDisk);
-  scenario.jobs[1].disk_count = 3;
-  const double disk_rate = kDiskRate * kReferenceDisk.bandwidth_bytes_per_s / kDisk.bandwidth_bytes_per_s;
-  double min_share = 1;
-  for (scenario.seed = 1; scenario.seed <= 4 && min_share > 0.95; ++scenario.seed) {
-    Simulation simulation(scenario);
-    simulation.StopJob(1);
-    simulation.RunFor(2s);
-    simulation.StartJob(1);
-    simulation.RunFor(8s);
-    min_share = simulation.GetRate(0, 5s, 10s) / (29 * disk_rate / 2);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(min_share, 0.95), "min_share");
-}
-
 // See journal/bugs/share2-narrow-job.md.
 TEST(OpenBugTest, Share2RequestOfARandomMixWaitsForSeconds) {
   MixLimits limits{.max_disk_count = 8, .max_job_count = 40, .disk_bytes_per_s = 32 * kMiB};
@@ -108,11 +47,6 @@ TEST(OpenBugTest, Share2RequestOfARandomMixWaitsForSeconds) {
   Simulation simulation(GenerateMix(810116, limits));
   const Duration max_latency = MeasureMix(simulation, 9s, 12s).max_latency;
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(ConvertToSeconds(max_latency), 2), "max_latency");
-}
-
-TEST(OpenBugTest, Share2AdmittedRequestOfARandomMixMissesTheBound) {
-  Simulation simulation(GenerateMix(7, {.max_disk_count = 12, .max_job_count = 20}));
-  ExpectExcessiveLatency(MeasureMix(simulation, 6s, 11s).max_queue_time);
 }
 
 TEST(OpenBugTest, Share9JobOfARandomMixMissesItsMaxMinShare) {

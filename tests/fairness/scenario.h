@@ -15,6 +15,7 @@ namespace fairfs {
 enum class FairnessPattern {
   kStripedWrite,  // The processes write interleaved pieces of one file, each at its own pace.
   kPinnedWrite,   // Each process writes its own file on one pair of neighbouring disks.
+  kRandomWrite,   // Overwrites a prepared file at random offsets.
   kStreamRead,    // Reads a prepared file sequentially, and starts over at its end.
   kRandomRead,    // Reads a prepared file at random offsets.
 };
@@ -34,14 +35,15 @@ struct FairnessJob {
   double requests_per_s = 0;  // If not 0, Poisson arrivals replace the closed loop.
   // If not 0, each process accesses its own region of this size sequentially, and starts over at its end.
   uint64_t region_size = 0;
-  uint64_t input_size = 0;   // Of a reader. If 0, it follows from the job's share.
+  uint64_t input_size = 0;   // Of the prepared file. If 0, it follows from the job's share.
   uint32_t stripe_unit = 0;  // See LayoutPolicy.
   NoteFault note_fault = NoteFault::kNone;
   std::vector<double> measured_read_fractions;  // If not empty, the result of ComputeReadFractions.
 
-  bool IsWriter() const {
-    return pattern == FairnessPattern::kStripedWrite || pattern == FairnessPattern::kPinnedWrite;
+  bool HasInput() const {
+    return pattern != FairnessPattern::kStripedWrite && pattern != FairnessPattern::kPinnedWrite;
   }
+  bool IsWriter() const { return !HasInput() || pattern == FairnessPattern::kRandomWrite; }
   // Returns the fraction of the reads that goes to each input file.
   std::vector<double> ComputeFileFractions() const;
   // Returns the first disk and the disk count of an input file.

@@ -179,8 +179,7 @@ TEST(FairnessTest, PlacementSteersWideWriterAroundNarrowWriter) {
   simulation.RunFor(2s);
   simulation.StartJob(1);
   simulation.RunFor(8s);
-  // OpenBugTest has the aim of 95%.
-  EXPECT_GT(simulation.GetRate(0, 5s, 10s), 0.9 * 29 * disk_rate / 2);
+  EXPECT_GT(simulation.GetRate(0, 5s, 10s), 0.95 * 29 * disk_rate / 2);
   EXPECT_GT(simulation.GetRate(1, 5s, 10s), 0.95 * 3 * disk_rate / 2);
   EXPECT_LT(simulation.GetMaxQueueTime(), 2s);
 }
@@ -190,6 +189,28 @@ TEST(FairnessTest, MoreProcessesBuyNoShare) {
   simulation.RunFor(14s);
   EXPECT_NEAR(simulation.GetRate(0, 4s, 14s) / simulation.GetRate(1, 4s, 14s), 4, 0.3);
   EXPECT_LT(simulation.GetMaxQueueTime(), 2s);
+}
+
+// The jobs of test_jobs_get_their_weighted_shares. The lightest has 2.9 s of its share in flight.
+TEST(FairnessTest, DeepQueueTakesNoOverdraftWhenJobsStart) {
+  FairnessScenario scenario =
+      MakeScenario(4, {MakeWriter("light", 1, 96), MakeWriter("medium", 2, 72), MakeWriter("heavy", 4, 60)});
+  scenario.disks.assign(4, {.bandwidth_bytes_per_s = 16 * kMiB});
+  scenario.has_late_timers = true;
+  for (FairnessJob& job : scenario.jobs) {
+    job.pattern = FairnessPattern::kRandomWrite;
+    job.request_size = job.stripe_unit = 128 * kKiB;
+    job.input_size = 16 * kMiB;
+  }
+  for (scenario.seed = 1; scenario.seed <= 4; ++scenario.seed) {
+    Simulation simulation(scenario);
+    simulation.RunFor(8s);
+    for (Duration begin = 1s; begin <= 5s; begin += 1s) {
+      const auto get_rate = [&](size_t job) { return simulation.GetRate(job, begin, begin + 3s); };
+      EXPECT_NEAR(7 * get_rate(0) / (get_rate(0) + get_rate(1) + get_rate(2)), 1, 0.25)
+          << "seed " << scenario.seed << " from " << ConvertToSeconds(begin) << " s";
+    }
+  }
 }
 
 TEST(FairnessTest, SmallReadsWaitForOneSlice) {
@@ -418,8 +439,7 @@ TEST_P(RandomMixTest, KeepsThePromises) {
   const MixResult result = MeasureMix(simulation, 6s, 11s);
   EXPECT_GE(result.min_share, 0.8);
   EXPECT_GT(result.throughput_ratio, 0.9);
-  // OpenBugTest has the bound of 2 s for seed 7.
-  EXPECT_LT(result.max_queue_time, GetParam() == 7 ? 2500ms : 2000ms);
+  EXPECT_LT(result.max_queue_time, 2s);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomMixTest, testing::Range<uint64_t>(1, 10));

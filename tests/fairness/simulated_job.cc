@@ -69,7 +69,7 @@ OpenRequest SimulatedJob::BuildOpenRequest(uint64_t file_index) const {
                    .path = {.path = fmt::format("{}.{}", spec_.settings.name, file_index)}};
   open.is_writable = open.create = spec_.IsWriter() || preparing_count_ != 0;
   std::pair disks{spec_.first_disk, spec_.disk_count};
-  if (!spec_.IsWriter()) disks = spec_.GetFileDisks(file_index);
+  if (spec_.HasInput()) disks = spec_.GetFileDisks(file_index);
   if (spec_.pattern == FairnessPattern::kPinnedWrite)
     disks = {spec_.first_disk + file_index % spec_.process_count % (spec_.disk_count / 2) * 2, 2};
   open.policy = LayoutPolicy{.stripe_unit = spec_.stripe_unit};
@@ -137,7 +137,7 @@ void SimulatedJob::ScheduleArrival(uint64_t run_index) {
 
 void SimulatedJob::StartRequest(Rank rank) {
   if (rank.run_index != run_index_) return;
-  uint64_t file_index = spec_.IsWriter() ? output_index_ : input_distribution_(random_);
+  uint64_t file_index = spec_.HasInput() ? input_distribution_(random_) : output_index_;
   if (spec_.pattern == FairnessPattern::kPinnedWrite)
     file_index = run_index_ * spec_.process_count + rank.index;
   if (std::exchange(rank.file_index, file_index) != file_index) rank.request_index = 0;
@@ -159,10 +159,10 @@ void SimulatedJob::IssueRequest(Rank rank, TimePoint start_time) {
   uint64_t offset = rank.request_index++ * size;
   if (spec_.pattern == FairnessPattern::kStripedWrite)
     offset = offset * spec_.process_count + rank.index * size;
-  if (!spec_.IsWriter()) {
+  if (spec_.HasInput()) {
     InputFile& file = inputs_[rank.file_index];
-    offset = spec_.pattern == FairnessPattern::kRandomRead ? random_() % (file.size / size) * size
-                                                           : file.next_offset % file.size;
+    offset = spec_.pattern == FairnessPattern::kStreamRead ? file.next_offset % file.size
+                                                           : random_() % (file.size / size) * size;
     file.next_offset = offset + size;
   }
   if (spec_.region_size != 0)

@@ -87,7 +87,7 @@ void Simulation::PrepareInputs() {
   const std::vector<double> rates = ComputeIdealRates(scenario_.jobs, bandwidths);
   for (size_t index = 0; index < jobs_.size(); ++index) {
     const FairnessJob& spec = scenario_.jobs[index];
-    if (spec.IsWriter()) continue;
+    if (!spec.HasInput()) continue;
     const uint64_t size = rates[index] * kInputSeconds + 2 * spec.process_count * spec.request_size;
     jobs_[index].PrepareInput(
         spec.input_size != 0 ? spec.input_size : std::min(size, 2 * scenario_.cache_bytes * spec.disk_count));

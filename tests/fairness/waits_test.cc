@@ -6,14 +6,13 @@
 namespace fairfs {
 namespace {
 
-// Starts job 1 after `delay`. Expects `max_latency_s` for both jobs, and their rates from 1 s later.
-void ExpectWaitsAndRates(const FairnessScenario& scenario, Duration delay, std::array<double, 2> min_mib_s,
-                         double max_latency_s = 2) {
+// Starts job 1 after `delay`. Expects the bound of 2 s for both jobs, and their rates from 1 s later.
+void ExpectWaitsAndRates(const FairnessScenario& scenario, Duration delay, std::array<double, 2> min_mib_s) {
   Simulation simulation(scenario);
   RunWithArrival(simulation, delay, 12s);
   for (size_t job = 0; job < 2; ++job) {
     SCOPED_TRACE(scenario.jobs[job].settings.name);
-    EXPECT_LT(ConvertToSeconds(simulation.GetLatencyPercentile(job, 1)), max_latency_s);
+    EXPECT_LT(ConvertToSeconds(simulation.GetLatencyPercentile(job, 1)), 2);
     EXPECT_GT(simulation.GetRate(job, delay + 1s, delay + 11s) / kMiB, min_mib_s[job]);
   }
 }
@@ -45,15 +44,29 @@ TEST(WaitTest, SegmentedCheckpointKeepsTheBoundBesideANarrowWriter) {
 }
 
 // The reader has about 0.7 s of its later share in flight.
-// OpenBugTest has the bound of 2 s.
-TEST(WaitTest, RestartKeepsItsRateWhenAHeavyWriterArrives) {
+TEST(WaitTest, RestartKeepsTheBoundWhenAHeavyWriterArrives) {
   FairnessScenario scenario =
       MakeScenario(6, {MakeSegmentedReader("restart", kGiB), MakeWriter("writer", 8)});
   scenario.disks.assign(6, {.bandwidth_bytes_per_s = 64 * kMiB});
   scenario.jobs[0].process_count = 16;
   scenario.jobs[0].region_size = kGiB / 16;
   scenario.jobs[0].stripe_unit = 64 * kKiB;
-  ExpectWaitsAndRates(scenario, 1500ms, {15, 120}, /*max_latency_s=*/3);
+  for (scenario.seed = 1; scenario.seed <= 3; ++scenario.seed) {
+    SCOPED_TRACE(scenario.seed);
+    ExpectWaitsAndRates(scenario, 1500ms, {15, 120});
+  }
+}
+
+// The reader has about 1 s of its later share in flight.
+TEST(WaitTest, RestartWithOneSecondInFlightKeepsTheBoundAfterItsShareFalls) {
+  FairnessScenario scenario =
+      MakeScenario(6, {MakeSegmentedReader("restart", kGiB), MakeWriter("writer", 8)});
+  scenario.disks.assign(6, {.bandwidth_bytes_per_s = 64 * kMiB});
+  scenario.jobs[0].process_count = 24;
+  scenario.jobs[0].stripe_unit = 64 * kKiB;
+  Simulation simulation(scenario);
+  RunWithArrival(simulation, 1500ms, 10s);
+  EXPECT_LT(ConvertToSeconds(simulation.GetLatencyPercentile(0, 1)), 2);
 }
 
 TEST(WaitTest, RandomMixWithAGatheringJobKeepsTheBound) {
