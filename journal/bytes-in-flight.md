@@ -20,7 +20,7 @@ Until then a job gets no overdraft. A short mean wait also counts as gathering o
 | --- | --- | --- |
 | Weights 1, 2 and 4, late timers | 0.91 to 1.00 (40 seeds) | 0.97 to 1.00 (28) |
 | Weights 1, 1, 1 and 3, late timers | 0.83 to 0.99 (20) | 0.97 to 1.00 (14) |
-| The integration test's lightest job, real processes | 0.77 to 1.06 (18 runs) | REAL |
+| The integration test's lightest job, real processes | 0.77 to 1.06 (18 runs) | 0.95 to 1.03 (19) |
 
 The estimate is about a quarter too high while requests are deferred, and several times too high for a reader in log order, whose batches all carry the wait of their oldest read.
 
@@ -30,8 +30,8 @@ The estimate is about a quarter too high while requests are deferred, and severa
 | --- | --- | --- | --- | --- |
 | A restart when a heavy writer arrives, 2 s | The bound on credit turned the last round of the old share into 1.1 s of debt. Reads also wait up to 0.7 s in the client for their batch, which the deadline ignored | A fall of the share cancels that debt. After a fall by a factor of three, the job is judged by its earlier share, and the deadline counts the client's wait | 1.83 to 2.37 s (16 seeds) | 1.38 to 1.61 s (14) |
 | A reader with 1 s of its limit in flight, 2 s | A disk multiplies its own service by the job's width, so it serves about seven requests a second however old they are. A deferral then shrinks the client's window to one request | Under 1.5 s of the limit in flight, a request of 0.4 s is admitted, the deadline counts the client's wait, and the window stays open. Little's law keeps the limit | 1.75 to 2.31 s (8) | 1.51 to 1.60 s (18) |
-| A wide writer beside a narrow one, 95% | Not the change of matching. The free part of the overdraft ended after 4 s, and the writer was paced on all disks just as it left the last contended unit | A disk that a writer is leaving asks for no minimum latency | 0.80 to 0.95 (8) | LEAVEAFTER |
-| The admitted wait of mix 7, 2 s | An overdraft admitted 1.3 s of reads at their sorted cost. In order of arrival they took 2.1 s | For an overdraft, a read counts a seek, up to 1.5 times its recent time | 1.81 to 2.14 s (8) | 1.64 to 1.80 s (7) |
+| A wide writer beside a narrow one, 95% | Not the change of matching. The free part of the overdraft ended after 4 s, and the writer was paced on all disks just as it left the last contended unit | A disk that a writer is leaving asks for no minimum latency | 0.80 to 0.95 (8) | 0.954 to 0.982 (3, with the worst of those 8) |
+| The admitted wait of mix 7, 2 s | An overdraft admitted 1.3 s of reads at their sorted cost. In order of arrival they took 2.1 s | A turn of the deadline continues for 40 ms with adjacent reads. For an overdraft, a read counts a seek, up to 1.25 times its recent time | 1.81 to 2.14 s (8) | 1.57 to 1.86 s (16), with a worst share of 0.86 to 0.95 |
 
 Each part alone:
 
@@ -41,8 +41,11 @@ Each part alone:
 | Restart: that and the client's wait in the deadline, without the overdraft | 1.38 to 2.91 s |
 | Wide writer: the free part lasts while the writer leaves | 0.89 to 0.99 (8) |
 | Limit: without the open window | 1.62 to 1.99 s, mean 1.74 |
-| Mix 7: a whole seek for each read | 1.57 to 1.69 s, but a worst share of 0.77 to 0.89, against 0.83 to 0.92 |
-| Mix 7: at most 1.25 times the recent time | 1.62 to 2.09 s |
+| Mix 7, without adjacent reads: a whole seek for each read | 1.57 to 1.69 s, but a worst share of 0.77 to 0.89 |
+| The same, up to 1.5 times the recent time | 1.64 to 1.80 s, but a worst share of 0.75 to 0.89 |
+| The same, up to 1.25 times | 1.62 to 2.09 s |
+
+The main job's checkpoint (8 s, one seed, late timers, without the adjacent reads) writes 2,892 MiB/s, against 2,886 before.
 
 ## Random mixes
 
@@ -51,7 +54,7 @@ The first 48 seeds of the manual's sweep. Variants differ by two or three mixes 
 | Variant | Mean of the worst max-min share | Below 0.8 | Over 2 s from end to end | Turns that the deadline decides |
 | --- | --- | --- | --- | --- |
 | Before | 0.927 | 1 | 5, at worst 3.7 s | 9% |
-| All of the above, before the last changes for leaving writers and for limits | 0.934 | 2 | 2, at worst 2.6 s | 5% |
+| All of the above, before the last changes for leaving writers, limits and adjacent reads | 0.934 | 2 | 2, at worst 2.6 s | 5% |
 | An open window for every job with an overdraft | 0.924 | 3 | 3, at worst 6.7 s | 5% |
 | An earlier form, with the client's wait in the deadline of every job under 2 s in flight | 0.919 | 3 | 4, at worst 4.5 s | 24% |
 

@@ -46,7 +46,7 @@ constexpr double kMinOverdrawnUtilization = 0.05;
 // The first estimates of a disk's costs are several times too low.
 constexpr double kMinServedSeconds = 1;
 // In order of arrival, a job's reads take up to this multiple of their recent time.
-constexpr double kMaxUnsortedFactor = 1.5;
+constexpr double kMaxUnsortedFactor = 1.25;
 
 // A disk asks for a minimum latency until this long after it has served a slow request of the job.
 constexpr Duration kPacingTime = 2s;

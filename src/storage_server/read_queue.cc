@@ -14,6 +14,8 @@ constexpr Duration kRewindInterval = 30ms;
 constexpr uint64_t kMaxRewindDistance = 128 * kMiB;
 // Beyond this age, chunks are served in arrival order.
 constexpr Duration kMaxSortedAge = 1s;
+// In a turn of the deadline, the chunks that directly follow the oldest one are served for this long.
+constexpr Duration kMaxUnsortedRunTime = 40ms;
 
 }  // namespace
 
@@ -54,10 +56,15 @@ void ReadQueue::RewindSweep(TimePoint now) {
 
 ChunkList ReadQueue::PopBatch(TimePoint now, uint64_t max_length, uint64_t max_gap, bool is_sorted,
                               bool has_deadline) {
+  // Reads that follow the previous one need no seek now, and would each need one later.
+  if (!is_sorted && max_length != 0 && now - jump_time_ < kMaxUnsortedRunTime &&
+      FindQueued({sweep_address_, max_gap + 1}))
+    return PopBatchAt(sweep_address_, max_length, max_gap);
   if (now - std::max({jump_time_, restart_time_, rewind_time_}) > kRewindInterval) RewindSweep(now);
   if (const TimePoint oldest_time = GetOldestDemandTime(); oldest_time != TimePoint::max()) {
     const uint64_t oldest_address = demands_.front().second->range.address;
     if (!is_sorted || (has_deadline && now - oldest_time > kMaxSortedAge)) {
+      if (!is_sorted) jump_time_ = now;
       sweep_address_ = oldest_address;
     } else if (oldest_address < sweep_address_ && now - std::max(oldest_time, restart_time_) > kRestartAge) {
       sweep_address_ = 0;
