@@ -39,6 +39,8 @@ so that 2,000 open segments cause no snapshots while they fill.
 
 ## Pacing
 
+This was the first design. [Sustained writes](sustained-writes.md) has the present one.
+
 A job near its share of a drive gets its *replies* late. Holding the requests would have aged them past their checks, and a deferral makes clients send the payload again.
 
 Interleaved ranks drift apart by several segments, and a segment is complete only when the last has passed it. So writers that are two segments ahead wait first.

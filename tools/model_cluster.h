@@ -103,6 +103,7 @@ class ModelCluster {
                            .address = fmt::format("{}:{}", host, shard + 1),
                            .metadata_addresses = {kMetadataAddress},
                            .disk = options_.disk};
+      options.paces_writes = options_.migration && options_.migration->is_automatic;
       Transport& transport = *server.transports.emplace_back(network_.CreateTransport(executor_, host));
       if (options_.migration && shard == 0) {
         workers_.push_back(MigrationWorker::Create(*server.executor, transport,

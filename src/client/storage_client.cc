@@ -2,6 +2,7 @@
 
 #include "common/backoff.h"
 #include "protocol/chunk_messages.h"
+#include "protocol/extent_messages.h"
 #include "scheduler/tuning.h"
 
 namespace fairfs {
@@ -31,6 +32,8 @@ bool IsTransient(ErrorCode code) {
   if (code == ErrorCode::kStaleGeneration || code == ErrorCode::kCapabilityExpired) return false;
   return code == ErrorCode::kIoError || ClassifyError(code) != ErrorClass::kPermanent;
 }
+
+bool IsStreamingUnit(uint32_t unit) { return unit != 0 && unit != kNoReadAhead; }
 
 bool IsSmallRead(const StorageRequest& request) {
   return request.streaming_unit == 0 && request.length <= kMinStripeUnit;
@@ -100,7 +103,8 @@ void StorageClient::RouteRequest(PendingRequest& pending) {
   pending.may_redirect =
       !pending.needs_primary && !pending.avoided_disk && selector_.CanRedirect(*group, now);
   if (request.kind == RequestKind::kRead && !pending.needs_primary) {
-    const ReadLocation location{request.target.object, request.offset, request.streaming_unit != 0};
+    const ReadLocation location{request.target.object, request.offset,
+                                IsStreamingUnit(request.streaming_unit)};
     request.target.disk = selector_.SelectReplica(*group, location, pending.avoided_disk, now);
   }
   AvoidBottleneck(pending, *group, now);
@@ -432,7 +436,7 @@ void StorageClient::HandleDeferral(PendingRequest& pending, Channel& channel, Du
 void StorageClient::HandleRedirect(PendingRequest& pending, bool is_bottleneck) {
   if (!is_bottleneck) {
     const ObjectTarget& target = pending.request.target;
-    if (pending.request.streaming_unit != 0) selector_.RecordRedirect(target.object, target.disk);
+    if (IsStreamingUnit(pending.request.streaming_unit)) selector_.RecordRedirect(target.object, target.disk);
     pending.avoided_disk = target.disk;
   }
   ++pending.redirect_count;

@@ -27,8 +27,10 @@ constexpr Duration kMaxRetryDelay = 10min;
 // Limits on the running migrations. A job with a small share of the disks must not occupy them all.
 constexpr uint64_t kMinLargeLength = 16 * kMiB;
 constexpr size_t kMaxLargeCountPerJob = 2;
+constexpr Duration kBusyWorkerDelay = 4 * kStepInterval;
 constexpr size_t kMaxCountPerJob = 16;
 constexpr size_t kMaxCount = 64;
+constexpr size_t kMinFreeingSegmentCount = 2;  // See ObjectActivity::is_space_being_freed.
 
 bool IsLarge(const ObjectState& state) {
   return state.segment_length >= kMinLargeLength && (state.has_writer || state.file_size >= kMinLargeLength);
@@ -83,6 +85,7 @@ void Backlog::PollDisk(const DiskInfo& info, Disk& disk) {
     if (!reply) return;
     disk.pressure = ClassifyPressure(IsFlashPool(context_.map(), pool), reply->used_fraction);
     if (disk.pressure >= Pressure::kFillingFlash) disk.next_poll_time = now;
+    disk.is_space_being_freed = CountMigratingSegments(disk) >= kMinFreeingSegmentCount;
     std::set<ObjectId> stored_objects;
     for (const ObjectSummary& summary : reply->objects) {
       stored_objects.insert(summary.object);
@@ -104,6 +107,17 @@ void Backlog::PollDisk(const DiskInfo& info, Disk& disk) {
   SendRequest(context_.client().transport, info.address, request, kRequestTimeout, std::move(handle_reply));
 }
 
+size_t Backlog::CountMigratingSegments(const Disk& disk) const {
+  std::set<SegmentId> segments;
+  for (const auto& [object, candidate] : disk.candidates) {
+    if (candidate.state && IsLarge(*candidate.state) &&
+        (candidate.state->is_claimed || running_segments_.contains(GetSegment(object)))) {
+      segments.insert(GetSegment(object));
+    }
+  }
+  return segments.size();
+}
+
 void Backlog::RecordObject(Disk& disk, const ObjectSummary& summary) {
   if (disk.candidates.size() >= kMaxCandidateCount && !disk.candidates.contains(summary.object)) return;
   const TimePoint now = executor_.GetTime();
@@ -113,8 +127,12 @@ void Backlog::RecordObject(Disk& disk, const ObjectSummary& summary) {
   if (std::exchange(candidate.digest, summary.digest) != summary.digest || is_new) {
     candidate.change_time = now;
     candidate.tried_thoroughness.reset();
+    if (std::exchange(candidate.is_incomplete, false)) {
+      candidate.retry_time = now;
+      candidate.failure_count = 0;
+    }
   }
-  candidate.activity = {summary.data_bytes, now - candidate.change_time};
+  candidate.activity = {summary.data_bytes, now - candidate.change_time, disk.is_space_being_freed};
   candidate.inspection_time = now;
 }
 
@@ -200,9 +218,14 @@ void Backlog::HandleStates(const std::vector<std::pair<DiskId, ObjectId>>& objec
   // One large segment at a time leaves the next to other servers.
   bool has_started_large = false;
   for (const Choice& choice : choices) {
-    if (running_segments_.contains(GetSegment(choice.object)) || !HasRoomFor(choice.state) ||
-        (IsLarge(choice.state) && std::exchange(has_started_large, true))) {
-      continue;
+    if (running_segments_.contains(GetSegment(choice.object)) || !HasRoomFor(choice.state)) continue;
+    if (IsLarge(choice.state)) {
+      // A second one would wait for this worker's memory, so idle servers get the time to claim it.
+      std::optional<TimePoint>& due_time = FindCandidate(choice.disk, choice.object)->due_time;
+      due_time = due_time.value_or(now);
+      if (CountLargeMigrations(choice.state.job) != 0 && now - *due_time < kBusyWorkerDelay) continue;
+      if (std::exchange(has_started_large, true)) continue;
+      due_time.reset();
     }
     Migrate(choice);
   }
@@ -210,13 +233,15 @@ void Backlog::HandleStates(const std::vector<std::pair<DiskId, ObjectId>>& objec
 
 bool Backlog::HasRoomFor(const ObjectState& state) const {
   if (!context_.options().config.is_automatic || running_segments_.size() >= kMaxCount) return false;
-  size_t job_count = 0;
-  size_t large_count = 0;
-  for (const auto& [segment, running] : running_segments_) {
-    job_count += running.job == state.job ? 1 : 0;
-    large_count += running.job == state.job && IsLarge(running) ? 1 : 0;
-  }
-  return job_count < kMaxCountPerJob && (!IsLarge(state) || large_count < kMaxLargeCountPerJob);
+  const size_t job_count = std::ranges::count_if(
+      running_segments_, [&](const auto& entry) { return entry.second.job == state.job; });
+  return job_count < kMaxCountPerJob &&
+         (!IsLarge(state) || CountLargeMigrations(state.job) < kMaxLargeCountPerJob);
+}
+
+size_t Backlog::CountLargeMigrations(JobId job) const {
+  return std::ranges::count_if(
+      running_segments_, [&](const auto& entry) { return entry.second.job == job && IsLarge(entry.second); });
 }
 
 Coroutine Backlog::Migrate(Choice choice) {
@@ -236,6 +261,7 @@ Coroutine Backlog::Migrate(Choice choice) {
   const TimePoint now = executor_.GetTime();
   Candidate* candidate = FindCandidate(choice.disk, choice.object);
   if (candidate == nullptr) co_return;
+  candidate->is_incomplete = false;
   if (!result && result.error().code == ErrorCode::kWouldBlock) {
     candidate->state->is_claimed = true;
   } else if (!result) {
@@ -247,6 +273,7 @@ Coroutine Backlog::Migrate(Choice choice) {
         now + ComputeBackoff(executor_, candidate->failure_count++, kFirstRetryDelay, kMaxRetryDelay);
   } else if (migration.encoded_bytes() == 0 && choice.thoroughness <= Thoroughness::kDenseRuns) {
     // Writes to other objects may complete the segment.
+    candidate->is_incomplete = true;
     candidate->retry_time = now + ComputeBackoff(executor_, candidate->failure_count++, kFirstRetryDelay,
                                                  kMaxDescriptionInterval);
   } else if (candidate->digest == digest) {

@@ -23,12 +23,15 @@ class Backlog {
     TimePoint description_time;  // Of `state`.
     // The last migration of this `digest` has left it in place, so only a more thorough one can help.
     std::optional<Thoroughness> tried_thoroughness;
+    std::optional<TimePoint> due_time;  // When this worker first passed it over.
     TimePoint retry_time = TimePoint::min();
     uint32_t failure_count = 0;
+    bool is_incomplete = false;  // The last migration found nothing to encode, so a write ends the delay.
   };
 
   struct Disk {
     Pressure pressure = Pressure::kHardDisk;
+    bool is_space_being_freed = false;
     std::map<ObjectId, Candidate> candidates;
     ObjectId next_object;  // Of the scan.
     TimePoint scan_start_time = TimePoint::min();
@@ -44,6 +47,7 @@ class Backlog {
 
   void RunStep();
   void PollDisk(const DiskInfo& info, Disk& disk);
+  size_t CountMigratingSegments(const Disk& disk) const;
   void RecordObject(Disk& disk, const ObjectSummary& summary);
   // Returns the thoroughness with which `candidate` should migrate by what is known of it.
   std::optional<Thoroughness> FindDueThoroughness(const Disk& disk, const Candidate& candidate) const;
@@ -52,6 +56,7 @@ class Backlog {
   void HandleStates(const std::vector<std::pair<DiskId, ObjectId>>& objects,
                     const std::vector<ObjectState>& states);
   bool HasRoomFor(const ObjectState& state) const;
+  size_t CountLargeMigrations(JobId job) const;
   Coroutine Migrate(Choice choice);
   Candidate* FindCandidate(DiskId disk, const ObjectId& object);
 

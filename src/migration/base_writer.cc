@@ -8,7 +8,9 @@ namespace {
 constexpr uint64_t kMaxBatchLength = 16 * kMiB;
 // One batch is read while another is written, also at the end of a set.
 constexpr size_t kConcurrency = 2;
+// A hard disk sorts its reads. On flash a long queue would only delay the writes of other jobs.
 constexpr size_t kPieceReadConcurrency = 32;
+constexpr size_t kFlashPieceReadConcurrency = 4;
 
 // Runs `step(index, callback)` for each index below `count`. `step` must outlive that.
 template <typename Step>
@@ -30,7 +32,7 @@ BaseWriter::BaseWriter(WorkerContext& context, SegmentReader& reader, const Atte
   for (const auto& [id, length] : map_.ListChunks()) {
     auto upload =
         std::make_unique<ChunkUpload>(context, reader.job_resources().source, chunk_disks.at(chunks_.size()),
-                                      DescribeChunk(attempt, id), stream);
+                                      DescribeChunk(attempt, id), length, stream);
     chunks_.push_back({id, length, std::move(upload)});
   }
 }
@@ -61,10 +63,14 @@ Coroutine BaseWriter::WriteSet(std::span<const Chunk> chunks, Callback<void> don
   const auto write_batch = [&](size_t index, Callback<void> next) {
     WriteBatch(chunks, {index * batch_length, std::min(length, (index + 1) * batch_length)}, std::move(next));
   };
-  const auto seal = [&](size_t index, Callback<void> next) { chunks[index].upload->Seal(std::move(next)); };
   Result<void> result = co_await AwaitLoop(chunks.size(), chunks.size(), create);
   if (result) result = co_await AwaitLoop(DivideRoundingUp(length, batch_length), kConcurrency, write_batch);
-  if (result) result = co_await AwaitLoop(chunks.size(), chunks.size(), seal);
+  // Also after an error, because the uploads must outlive their seals.
+  for (const Chunk& chunk : chunks) {
+    const Result<void> sealed =
+        co_await AwaitCallback<void>([&](auto resume) { chunk.upload->WaitForSeal(std::move(resume)); });
+    if (result) result = sealed;
+  }
   done(std::move(result));
 }
 
@@ -115,7 +121,8 @@ void BaseWriter::ReadBatch(std::span<const Chunk> chunks, ByteRange range, Piece
       next({});
     });
   };
-  RunConcurrentLoop(chunks.size() * row_count, kPieceReadConcurrency, std::move(read_piece), std::move(done));
+  const size_t concurrency = reader_.is_on_flash() ? kFlashPieceReadConcurrency : kPieceReadConcurrency;
+  RunConcurrentLoop(chunks.size() * row_count, concurrency, std::move(read_piece), std::move(done));
 }
 
 void BaseWriter::EncodeRow(size_t row, Pieces& pieces, Callback<void> done) {

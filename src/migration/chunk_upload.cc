@@ -7,6 +7,7 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kRequestTimeout = 4s;
+static_assert(kRequestTimeout >= 2 * kMaxUploadGrantWait);
 constexpr uint32_t kMaxTryCount = 4;
 constexpr Duration kFirstRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 2s;
@@ -14,14 +15,15 @@ constexpr Duration kMaxRetryDelay = 2s;
 }  // namespace
 
 ChunkUpload::ChunkUpload(WorkerContext& context, RequestSource& source, DiskId disk,
-                         ChunkDescription description, uint64_t stream)
+                         ChunkDescription description, uint64_t length, uint64_t stream)
     : context_(context),
       source_(source),
       creation_{.target = {disk, context.executor().GenerateRandom()},
                 .file_system = context.map().GetIdentity(),
                 .description = description,
                 .job = description.job,
-                .stream = stream} {}
+                .stream = stream},
+      missing_bytes_(length) {}
 
 template <typename Request>
 Coroutine ChunkUpload::Call(const Request& request, Buffer payload, ReplyCallback<Request> done) {
@@ -53,7 +55,15 @@ Coroutine ChunkUpload::Create(Callback<void> done) {
   done(reply ? Result<void>() : ForwardError(reply));
 }
 
-void ChunkUpload::WritePieces(uint64_t offset, std::vector<CodedPiece> pieces, Callback<void> done) {
+Coroutine ChunkUpload::WritePieces(uint64_t offset, std::vector<CodedPiece> pieces, Callback<void> done) {
+  UploadGrantRequest request{creation_.target, {offset, offset}};
+  for (const CodedPiece& piece : pieces) request.range.end += piece.data.size();
+  for (bool is_granted = pieces.empty(); !is_granted;) {
+    const auto reply = co_await AwaitCallback<WithPayload<UploadGrantReply>>(
+        [&](auto resume) { Call(request, Buffer(), std::move(resume)); });
+    if (!reply) co_return done(ForwardError(reply));
+    is_granted = reply->body.is_granted;
+  }
   const size_t count = pieces.size();
   RunConcurrentLoop(
       count, count,
@@ -80,19 +90,30 @@ Coroutine ChunkUpload::WritePiece(uint64_t offset, CodedPiece piece, WallTime or
     if (!reply) co_return done(ForwardError(reply));
     if (reply->body.is_admitted) {
       source_.notes.RecordReceipt(pool, reply->body);
+      missing_bytes_ -= piece.data.size();
+      if (missing_bytes_ == 0) Seal();
       co_return done({});
     }
     co_await context_.Sleep(std::clamp<Duration>(reply->body.retry_delay, 1ms, kMaxRetryDelay));
   }
 }
 
-Coroutine ChunkUpload::Seal(Callback<void> done) {
+Coroutine ChunkUpload::Seal() {
   const SealChunkRequest request{creation_.target};
   const auto reply = co_await AwaitCallback<WithPayload<SealChunkReply>>(
       [&](auto resume) { Call(request, Buffer(), std::move(resume)); });
-  if (!reply) co_return done(ForwardError(reply));
-  incarnation_ = reply->body.incarnation;
-  done({});
+  if (reply) incarnation_ = reply->body.incarnation;
+  const Result<void> result = seal_result_.emplace(reply ? Result<void>() : ForwardError(reply));
+  if (seal_waiter_) std::exchange(seal_waiter_, nullptr)(result);
+}
+
+void ChunkUpload::WaitForSeal(Callback<void> done) {
+  if (missing_bytes_ != 0) {
+    return done(MakeError(ErrorCode::kUnavailable, "{} lacks {} bytes",
+                          FormatChunkId(creation_.description.id), missing_bytes_));
+  }
+  if (seal_result_) return done(*seal_result_);
+  seal_waiter_ = std::move(done);
 }
 
 }  // namespace fairfs

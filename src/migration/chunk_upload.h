@@ -3,7 +3,7 @@
 
 #include "erasure/reed_solomon.h"
 #include "migration/worker_context.h"
-#include "protocol/chunk_messages.h"
+#include "protocol/upload_messages.h"
 
 namespace fairfs {
 
@@ -11,12 +11,14 @@ namespace fairfs {
 class ChunkUpload {
  public:
   ChunkUpload(WorkerContext& context, RequestSource& source, DiskId disk, ChunkDescription description,
-              uint64_t stream);
+              uint64_t length, uint64_t stream);
 
   Coroutine Create(Callback<void> done);
   // Sends consecutive pieces together, so that the disk writes them without a seek.
-  void WritePieces(uint64_t offset, std::vector<CodedPiece> pieces, Callback<void> done);
-  Coroutine Seal(Callback<void> done);
+  // The seal starts as soon as the disk has every piece.
+  Coroutine WritePieces(uint64_t offset, std::vector<CodedPiece> pieces, Callback<void> done);
+  // Call this once, when no WritePieces is in progress. Fails if a piece is missing.
+  void WaitForSeal(Callback<void> done);
 
   uint64_t incarnation() const { return incarnation_; }  // Of the disk, after the seal.
 
@@ -25,10 +27,14 @@ class ChunkUpload {
   template <typename Request>
   Coroutine Call(const Request& request, Buffer payload, ReplyCallback<Request> done);
   Coroutine WritePiece(uint64_t offset, CodedPiece piece, WallTime ordering_key, Callback<void> done);
+  Coroutine Seal();
 
   WorkerContext& context_;
   RequestSource& source_;
   const CreateChunkRequest creation_;
+  uint64_t missing_bytes_;
+  std::optional<Result<void>> seal_result_;
+  Callback<void> seal_waiter_;
   uint64_t incarnation_ = 0;
 };
 

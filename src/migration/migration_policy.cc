@@ -3,13 +3,15 @@
 namespace fairfs {
 namespace {
 
-// A job that is alone is paced from 75% on.
+// A job that is alone is paced from 65% on.
 constexpr double kFillingFraction = 0.4;
 constexpr double kShortFraction = 0.6;
 // A temporary file is often deleted within this time.
 constexpr Duration kMinClosedAge = 10s;
 // A writer that is filling the segment returns to each of its objects sooner. A paced one waits longer.
 constexpr Duration kMinIdleTime = 500ms;
+// While other segments make room, a paced writer will complete this one. Its parts would be encoded twice.
+constexpr Duration kMinPacedIdleTime = 2s;
 // Keeps a slow log from becoming many short bases.
 constexpr uint64_t kMinOpenBytes = 4 * kMiB;
 // An object's share is exact only to a few stripe units.
@@ -22,7 +24,8 @@ std::optional<Thoroughness> JudgeOpenFile(Pressure pressure, const ObjectActivit
   if (pressure < Pressure::kFillingFlash) return std::nullopt;
   const bool is_short = pressure == Pressure::kShortFlash;
   const bool is_worth_a_base = activity.data_bytes >= kMinOpenBytes || activity.idle_time >= kMinClosedAge;
-  if (activity.idle_time >= kMinIdleTime && is_worth_a_base)
+  const Duration min_idle_time = activity.is_space_being_freed ? kMinPacedIdleTime : kMinIdleTime;
+  if (activity.idle_time >= min_idle_time && is_worth_a_base)
     return is_short ? Thoroughness::kNewData : Thoroughness::kDenseRuns;
   const double fraction = static_cast<double>(activity.data_bytes) /
                           static_cast<double>(std::max<uint64_t>(state.share_bytes, 1));

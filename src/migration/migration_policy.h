@@ -19,7 +19,8 @@ Pressure ClassifyPressure(bool is_flash, double used_fraction);
 // What a storage server knows about one of its objects.
 struct ObjectActivity {
   uint64_t data_bytes = 0;
-  Duration idle_time{};  // It has not changed for at least this long.
+  Duration idle_time{};               // It has not changed for at least this long.
+  bool is_space_being_freed = false;  // Several other large segments on its disk are migrating.
 };
 
 struct MigrationVerdict {

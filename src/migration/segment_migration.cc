@@ -24,7 +24,6 @@ Coroutine SegmentMigration::Run(Callback<void> done) {
   if (!claimed)
     co_return done(claimed.error().code == ErrorCode::kNotFound ? Result<void>() : ForwardError(claimed));
   segment_ = std::move(*claimed);
-  reader_.emplace(context_, claim_.segment.file, segment_);
   Result<void> result;
   {
     const Lifetime renewals;
@@ -53,6 +52,7 @@ Coroutine SegmentMigration::MigrateRanges(Callback<void> done) {
     context_.RefreshMap();
     co_await context_.Sleep(ComputeBackoff(context_.executor(), count, 1ms, kMaxPollDelay));
   }
+  reader_.emplace(context_, claim_.segment.file, segment_);
   const ByteRange segment = GetSegmentRange(claim_.segment.index, segment_.segment_size);
   ByteRange range = segment;
   if (segment_.exact_size) range.end = std::min(range.end, AlignUp(*segment_.exact_size, kMaxStripeUnit));

@@ -7,6 +7,8 @@
 #include "common/concurrent_loop.h"
 #include "migration/range_planner.h"
 #include "protocol/eviction_messages.h"
+#include "protocol/extent_messages.h"
+#include "protocol/pools.h"
 #include "replication/peer_messages.h"
 
 namespace fairfs {
@@ -100,6 +102,10 @@ SegmentReader::SegmentReader(WorkerContext& context, FileId file, const ClaimedS
       stripes_(segment.layout),
       job_resources_(context.GetJobResources(segment.job)) {
   for (const BaseRecord& base : segment.layout.bases.bases) bases_.push_back(std::make_shared<BaseMap>(base));
+  is_on_flash_ = bases_.empty() && std::ranges::all_of(ListLayoutGroups(segment.layout), [&](GroupId id) {
+                   const GroupInfo* group = context.map().FindGroup(id);
+                   return group != nullptr && IsFlashPool(context.map(), group->pool);
+                 });
 }
 
 ObjectTarget SegmentReader::BuildTarget(GroupId group) const {
@@ -199,6 +205,8 @@ StorageRequest SegmentReader::BuildRead(ByteRange range) {
                          .deadline = {executor.GetTime() + kReadTimeout},
                          .source = &job_resources_->source,
                          .may_be_paced = false};
+  // The worker has many reads in flight. Read-ahead would only pin the zones that the eviction is to free.
+  if (is_on_flash_) request.streaming_unit = kNoReadAhead;
   request.target.known_base = GetKnownBase(stripes_.layout().bases, range.begin);
   return request;
 }

@@ -27,6 +27,8 @@ class SegmentReader {
   Coroutine ReadPiece(std::vector<ChunkExtent> extents, Callback<CodedPiece> done);
 
   JobResources& job_resources() { return *job_resources_; }
+  // True if all of the segment's data is in groups of flash drives.
+  bool is_on_flash() const { return is_on_flash_; }
 
  private:
   struct PieceParts;
@@ -47,6 +49,7 @@ class SegmentReader {
   const StripeMap stripes_;
   const std::shared_ptr<JobResources> job_resources_;
   std::vector<std::shared_ptr<const BaseMap>> bases_;
+  bool is_on_flash_ = false;
 };
 
 }  // namespace fairfs

@@ -15,8 +15,6 @@ constexpr double kAmpleFreeFraction = 0.3;
 // A job returns when the rules would let it stay with this fraction of the free space. Each return costs its
 // segments two moves.
 constexpr double kReturnFraction = 0.75;
-// A job is paced when the rules would make it spill with this fraction of the free space.
-constexpr double kPacingFraction = 0.6;
 constexpr uint64_t kUpdatesPerCapacity = 256;
 constexpr Duration kReconciliationInterval = 200ms;
 constexpr Duration kActiveTime = 10s;
@@ -83,10 +81,10 @@ bool FlashShares::ExceedsShare(JobId id, const Job& job, double free_bytes, cons
          job.stored_bytes * total_weight_ > kStoredBytesPerFreeByte * free_bytes * get_weight_(id);
 }
 
-bool FlashShares::IsNearShare(JobId job, const StoreUsage& usage) const {
+bool FlashShares::IsNearShare(JobId job, const StoreUsage& usage, double free_fraction) const {
   const auto entry = jobs_.find(job);
   return entry != jobs_.end() && !IsSpilling(job) &&
-         ExceedsShare(job, entry->second, kPacingFraction * static_cast<double>(usage.free_bytes), usage);
+         ExceedsShare(job, entry->second, free_fraction * static_cast<double>(usage.free_bytes), usage);
 }
 
 void FlashShares::Update(const StoreUsage& usage, TimePoint now) {

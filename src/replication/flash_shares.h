@@ -34,8 +34,8 @@ class FlashShares {
   void Update(const StoreUsage& usage, TimePoint now);
 
   bool is_enabled() const { return is_enabled_; }
-  // Whether the job would spill with a little less free space. See WritePacer.
-  bool IsNearShare(JobId job, const StoreUsage& usage) const;
+  // Whether the job would spill with `free_fraction` of the free space. See WritePacer.
+  bool IsNearShare(JobId job, const StoreUsage& usage, double free_fraction) const;
   bool IsSpilling(JobId job) const { return std::ranges::binary_search(spilling_jobs_, job); }
   const std::vector<JobId>& spilling_jobs() const { return spilling_jobs_; }
   // For a spilling job's write to an unwritten unit. Returns true until the leader has sealed the object,

@@ -23,6 +23,9 @@ ChunkService::ChunkService(Executor& executor, Dispatcher& dispatcher, RequestAd
     : executor_(executor), admitter_(admitter), find_disk_(std::move(find_disk)) {
   dispatcher.Register<CreateChunkRequest>(
       [this](const Peer&, const CreateChunkRequest& request, auto done) { done(CreateChunk(request)); });
+  dispatcher.Register<UploadGrantRequest>([this](const Peer&, const UploadGrantRequest& request, auto done) {
+    GrantUpload(request, std::move(done));
+  });
   dispatcher.RegisterWithPayload<WriteChunkRequest>(
       [this](const Peer&, auto request, Buffer payload, auto done) {
         WriteChunk(std::move(request), std::move(payload), std::move(done));
@@ -104,6 +107,16 @@ Result<EmptyReply> ChunkService::CreateChunk(const CreateChunkRequest& request) 
   return EmptyReply();
 }
 
+void ChunkService::GrantUpload(const UploadGrantRequest& request, Callback<UploadGrantReply> done) {
+  const auto found = FindUpload(request.target);
+  if (!found) return done(ForwardError(found));
+  if (request.range.begin >= request.range.end || request.range.end > kMaxChunkLength) {
+    return done(MakeError(ErrorCode::kInvalidArgument, "range [{}, {}) is empty or ends after {}",
+                          request.range.begin, request.range.end, kMaxChunkLength));
+  }
+  upload_queue_.RequestGrant(found->second->job, found->second->chunk, request, std::move(done));
+}
+
 void ChunkService::WriteChunk(WriteChunkRequest request, Buffer payload,
                               ReplyCallback<WriteChunkRequest> done) {
   const auto found = FindUpload(request.target);
@@ -118,15 +131,17 @@ void ChunkService::WriteChunk(WriteChunkRequest request, Buffer payload,
   const uint64_t hash = HashPiece(request);
   if (upload->written_pieces.contains(hash)) return done(WithPayload<ServiceReceipt>{});
   const uint64_t size = std::min(payload.size(), kMaxPieceLength);
+  upload_queue_.RecordPiece(tag.job, request.target, request.offset, /*written_bytes=*/0);
   if (const auto deferral = disk->admission().Admit(tag, /*is_write=*/true, size))
     return done(WithPayload<ServiceReceipt>{*deferral});
   disk->queue().RecordArrival(tag, /*is_write=*/true, size);
   upload->writer->WritePiece(
       request.offset, std::move(payload), std::move(request.checksums),
-      [this, disk = disk, target = request.target, hash, tag, size, start_time = executor_.GetTime(),
-       done = std::move(done)](Result<void> result) mutable {
+      [this, disk = disk, target = request.target, offset = request.offset, hash, tag, size,
+       start_time = executor_.GetTime(), done = std::move(done)](Result<void> result) mutable {
         ServiceReceipt receipt{.cost = size, .queue_time = executor_.GetTime() - start_time};
         admitter_.FinishRequest(*disk, tag, /*is_write=*/true, size, start_time, result ? &receipt : nullptr);
+        upload_queue_.RecordPiece(tag.job, target, offset, size);
         if (!result) return done(ForwardError(result));
         if (const auto entry = uploads_.find(target); entry != uploads_.end())
           entry->second.written_pieces.insert(hash);

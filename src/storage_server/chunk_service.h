@@ -6,6 +6,7 @@
 #include <set>
 
 #include "storage_server/request_admitter.h"
+#include "storage_server/upload_queue.h"
 #include "store/chunk_store.h"
 
 namespace fairfs {
@@ -33,6 +34,7 @@ class ChunkService {
   Result<std::pair<ServedDisk*, Upload*>> FindUpload(const UploadTarget& target);
 
   Result<EmptyReply> CreateChunk(const CreateChunkRequest& request);
+  void GrantUpload(const UploadGrantRequest& request, Callback<UploadGrantReply> done);
   void WriteChunk(WriteChunkRequest request, Buffer payload, ReplyCallback<WriteChunkRequest> done);
   void SealChunk(const SealChunkRequest& request, Callback<SealChunkReply> done);
   void DeleteChunks(DeleteChunksRequest request, Callback<EmptyReply> done);
@@ -41,6 +43,7 @@ class ChunkService {
   RequestAdmitter& admitter_;
   const DiskFinder find_disk_;
   std::map<UploadTarget, Upload> uploads_;  // Sealed ones stay, for repeated requests.
+  UploadQueue upload_queue_{executor_};
   Lifetime lifetime_;
 };
 

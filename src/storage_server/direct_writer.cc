@@ -7,15 +7,19 @@ namespace {
 
 // A write that continues the previous one overtakes only those that arrived less than this much earlier.
 constexpr Duration kMaxOvertakenAge = 500ms;
-// A flush waits this long for others, and up to twice as long for the end of a run.
-constexpr Duration kFlushDelay = 100ms;
+// Seals take two flushes and two seeks. A busy disk does that at most once in this multiple of their time.
+constexpr int kSealIntervalFactor = 8;
+// A seek cannot be preempted either, so a read should not wait for a whole slice too.
+constexpr uint64_t kSliceLengthAfterSeek = 16 * kKiB;
+
+uint64_t GetNextAddress(const std::shared_ptr<DirectWrite>& write) {
+  return write->address + write->submitted_bytes;
+}
 
 // The pieces of several chunks arrive interleaved, and a seek for each would take most of the disk's time.
 auto ChooseWrite(JobState& job) {
   auto& writes = job.direct_writes;
-  const auto next = std::ranges::find(writes, job.direct_write_end, [](const auto& write) {
-    return write->address + write->submitted_bytes;
-  });
+  const auto next = std::ranges::find(writes, job.direct_write_end, GetNextAddress);
   const bool may_continue =
       next != writes.end() && (*next)->arrival_time - writes.front()->arrival_time < kMaxOvertakenAge;
   return may_continue ? next : writes.begin();
@@ -36,11 +40,21 @@ TimePoint DirectWriter::GetOldestArrivalTime(const JobState& job) {
 
 bool DirectWriter::IsInRun(JobState& job) const {
   if (job.direct_writes.empty()) return false;
-  const DirectWrite& write = **ChooseWrite(job);
-  return write.address + write.submitted_bytes == pipeline_.GetHeadAddress();
+  return GetNextAddress(*ChooseWrite(job)) == pipeline_.GetHeadAddress();
 }
 
-Service DirectWriter::SubmitFlush(JobState& job) {
+// Waiting for the arrival of a seal, and not for a timer, lets that seal share the flush without any delay.
+bool DirectWriter::IsFlushDue(const JobState& job, TimePoint now) const {
+  if (job.direct_flushes.empty()) return false;
+  const Duration interval = kSealIntervalFactor * 2 * (pipeline_.GetSeekTime() + pipeline_.GetFlushTime());
+  return job.direct_writes.empty() ||
+         job.direct_flushes.back()->arrival_time >= job.direct_flush_time + interval ||
+         now >= job.direct_flushes.front()->arrival_time + interval;
+}
+
+Service DirectWriter::SubmitFlush(JobState& job, TimePoint now) {
+  job.direct_flush_time = now;
+  job.has_flushed_seals = true;
   device_.Flush([this, flushes = std::exchange(job.direct_flushes, {}),
                  id = pipeline_.GetNextId()](const Result<void>& result) {
     pipeline_.EndOperation(id);
@@ -51,16 +65,16 @@ Service DirectWriter::SubmitFlush(JobState& job) {
 }
 
 Service DirectWriter::ServeJob(JobState& job, TimePoint now) {
-  if (!job.direct_flushes.empty() &&
-      (job.direct_writes.empty() ||
-       now - job.direct_flushes.front()->arrival_time >= (IsInRun(job) ? 2 : 1) * kFlushDelay))
-    return SubmitFlush(job);
+  if (IsFlushDue(job, now)) return SubmitFlush(job, now);
   const auto position = ChooseWrite(job);
   // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): outlives the erasure of `position`.
   const std::shared_ptr<DirectWrite> write = *position;
   const uint64_t offset = write->submitted_bytes;
-  const DiskRange range{write->address + offset,
-                        std::min(write->data.size() - offset, pipeline_.GetSliceLength(options_.slice_time))};
+  const bool is_slow_seek = GetNextAddress(write) != pipeline_.GetHeadAddress() &&
+                            pipeline_.GetSeekTime() > options_.slice_time && pipeline_.IsPreemptionLikely();
+  const uint64_t max_length =
+      is_slow_seek ? kSliceLengthAfterSeek : pipeline_.GetSliceLength(options_.slice_time);
+  const DiskRange range{write->address + offset, std::min(write->data.size() - offset, max_length)};
   write->submitted_bytes += range.length;
   job.direct_write_bytes -= range.length;
   job.direct_write_end = range.address + range.length;

@@ -23,7 +23,8 @@ class DirectWriter {
   Service ServeJob(JobState& job, TimePoint now);
 
  private:
-  Service SubmitFlush(JobState& job);
+  bool IsFlushDue(const JobState& job, TimePoint now) const;
+  Service SubmitFlush(JobState& job, TimePoint now);
   // Returns the callback for the next operation that the pipeline begins.
   Callback<void> TrackOperation(const std::shared_ptr<DirectWrite>& write);
 

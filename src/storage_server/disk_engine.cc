@@ -251,6 +251,7 @@ std::optional<TimePoint> DiskEngine::SubmitNextOperation() {
   } else if (is_reading ? writer_.MustCommitBeforeRead(HasOnlyShortReads(job)) : writer_.IsBehind()) {
     writer_.ContinueCommit();
   } else {
+    job.has_flushed_seals &= is_reading;
     const Service service = is_reading ? reader_.ServeJob(job) : writer_.ServeJob(job);
     job.direct_write_lead = std::max(job.direct_write_lead - service.device_time, -GetDirectionTime());
     ChargeJob(job, !is_reading, service);
@@ -322,7 +323,7 @@ bool DiskEngine::ChooseDirectWriting(JobState& job) {
     const bool is_due = has_short_read ? job.direct_write_lead > 0s
                                        : job.direct_write_lead >= GetDirectionTime() &&
                                              (!direct_writer_.IsInRun(job) || wait >= GetDirectionTime());
-    job.is_writing_directly = !is_due;
+    job.is_writing_directly = !is_due && !(job.has_flushed_seals && writer_.CanServe(job));
   } else {
     job.is_writing_directly = job.direct_write_lead <= -GetDirectionTime();
   }

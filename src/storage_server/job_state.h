@@ -29,6 +29,8 @@ struct JobState {
   uint64_t direct_write_end = 0;                             // The address after its latest slice.
   uint64_t direct_write_bytes = 0;                           // Of `direct_writes`, not yet submitted.
   std::vector<std::shared_ptr<DirectWrite>> direct_flushes;  // Those without data, in order of arrival.
+  TimePoint direct_flush_time = TimePoint::min();            // When those were last submitted.
+  bool has_flushed_seals = false;                            // Their log entries go next.
   // A job with other work alternates between that and its direct writes. This is their lead in device time.
   Duration direct_write_lead{};
   bool is_writing_directly = false;

@@ -106,7 +106,7 @@ void RequestAdmitter::StartWrite(ServedDisk& disk, GroupReplica& replica, DiskId
         FinishRequest(disk, tag, /*is_write=*/true, size, admission_time, reply ? &reply->receipt : nullptr);
         if (!reply) return done(ForwardError(reply));
         if (!pacer_) return done(WithPayload<WriteReply>{*reply});
-        pacer_->PaceReply(disk, tag.job, object, [reply = *reply, done = std::move(done)]() mutable {
+        pacer_->PaceReply(disk, tag.job, object, size, [reply = *reply, done = std::move(done)]() mutable {
           done(WithPayload<WriteReply>{reply});
         });
       });

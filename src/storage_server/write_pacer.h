@@ -1,7 +1,7 @@
 // Slows a job that is filling a flash drive to the rate at which its data migrates.
 #pragma once
 
-#include <array>
+#include <deque>
 #include <map>
 
 #include "common/lifetime.h"
@@ -11,36 +11,47 @@ namespace fairfs {
 
 // Spilling would take two copies' worth of the hard disks' time from the migration, and make each write wait
 // for a flush there. The pacer delays only replies, so it changes neither the order nor the durability of
-// writes. See journal/migration.md.
+// writes. See journal/sustained-writes.md.
 class WritePacer {
  public:
   explicit WritePacer(Executor& executor);
 
-  // Call for each write that `disk` has stored as the primary. Runs `reply` once the drive has room for the
-  // job, or else within a second. If the drive frees nothing for two, the job is not paced until it does, and
-  // may spill. `disk` must outlive this object.
-  void PaceReply(ServedDisk& disk, JobId job, const ObjectId& object, Task reply);
+  // Call for each write of `size` bytes that `disk` has stored as the primary. Runs `reply` once the drive
+  // has room for the job, or else within a second. If the drive frees nothing for two, the job is not paced
+  // until it does, and may spill. `disk` must outlive this object.
+  void PaceReply(ServedDisk& disk, JobId job, const ObjectId& object, uint64_t size, Task reply);
 
  private:
-  struct Queue {
-    std::vector<Task> replies;
+  struct Reply {
+    Task send;
+    uint64_t size = 0;
     TimePoint deadline;
   };
 
-  // Of one job on one drive.
+  struct Segment {
+    std::deque<Reply> replies;
+    TimePoint write_time;
+  };
+
+  // Of one job on one drive, from when it first lacks room.
   struct State {
     ServedDisk* disk = nullptr;
     JobId job;
-    std::array<Queue, 2> queues;  // The second is for writers that are ahead of others in their file.
-    ObjectId last_object;         // The lowest segment that was written lately.
-    TimePoint last_object_time;
-    uint64_t free_bytes = 0;  // The lowest since `progress_time`.
-    TimePoint progress_time;  // When `free_bytes` last rose, or the job began to wait.
+    std::map<std::pair<FileId, uint32_t>, Segment> segments;  // Those with delayed replies or recent writes.
+    uint64_t free_bytes = 0;                                  // The lowest since `progress_time`.
+    TimePoint progress_time;  // When `free_bytes` last rose, or the job last had room.
+    TimePoint shortage_time;  // When it last lacked room.
+    TimePoint check_time;
+    double recent_bytes = 0;  // Of the replies, with exponential decay.
+    double credit_bytes = 0;  // May be acknowledged at once.
     bool is_exempt = false;
     bool is_check_scheduled = false;
   };
 
   void ObserveFreeBytes(State& state);
+  void UpdateCredit(State& state);
+  // Forgets idle segments. Returns the others that have replies, by their distance from their file's lowest.
+  std::vector<std::pair<uint32_t, Segment*>> ListWaitingSegments(State& state);
   void CheckReplies(State& state);
 
   Executor& executor_;

@@ -4,6 +4,7 @@
 
 #include "common/checksum.h"
 #include "common/codec.h"
+#include "common/concurrent_loop.h"
 #include "store/chunk_index.h"
 
 namespace fairfs::store {
@@ -16,7 +17,7 @@ constexpr Duration kSpacePollInterval = 5ms;
 Buffer AlignForDevice(Buffer data) {
   if (data.size() % kBlockSize == 0 && CheckBufferAlignment(data)) return data;
   Buffer aligned = Buffer::Allocate(AlignUp(data.size(), kBlockSize));
-  std::fill(std::ranges::copy(data.view(), aligned.data()).out, aligned.data() + aligned.size(), '\0');
+  std::fill(std::copy_n(data.data(), data.size(), aligned.data()), aligned.data() + aligned.size(), '\0');
   return aligned;
 }
 
@@ -165,20 +166,21 @@ class OpenChunk : public std::enable_shared_from_this<OpenChunk> {
     for (; is_allocated && !*is_allocated; is_allocated = AllocateImage(offset + data.size()))
       co_await WaitForSpace();
     if (!is_allocated) co_return done(ForwardError(is_allocated));
-    for (uint64_t position = 0; position < data.size();) {
+    // The parts in two zones are submitted together, or the disk would have to return for the second.
+    std::vector<std::pair<uint64_t, Buffer>> parts;
+    for (uint64_t position = 0; position < data.size(); position += parts.back().second.size()) {
       const DiskRange range = LocateImage(offset + position);
-      const Buffer part = data.Slice(position, std::min(range.length, data.size() - position));
-      const Result<void> written = co_await AwaitCallback<void>([&](auto resume) {
-        context_.store.scheduler->ScheduleWrite(job_, range.address, part, Durability::kVolatile,
-                                                context_.store.lifetime.Guard(std::move(resume)));
-      });
-      if (!written) {
-        context_.log.SetFailure(written.error());
-        co_return done(written);
-      }
-      position += part.size();
+      parts.emplace_back(range.address, data.Slice(position, std::min(range.length, data.size() - position)));
     }
-    done({});
+    const auto write_part = [&](size_t index, Callback<void> next) {
+      context_.store.scheduler->ScheduleWrite(job_, parts[index].first, parts[index].second,
+                                              Durability::kVolatile,
+                                              context_.store.lifetime.Guard(std::move(next)));
+    };
+    const Result<void> written = co_await AwaitCallback<void>(
+        [&](auto resume) { RunConcurrentLoop(parts.size(), parts.size(), write_part, std::move(resume)); });
+    if (!written) context_.log.SetFailure(written.error());
+    done(written);
   }
 
   // Adds the extents of `length` bytes of the image to `seal`.

@@ -168,7 +168,7 @@ Result<bool> SpaceManager::OpenChunkZone(uint64_t stream) {
     checkpointer_.ShortenLog();
     return false;
   }
-  chunk_zones_.OpenZone(stream);
+  chunk_zones_.OpenZoneAfterLog(stream);
   zone_claim_bytes_.reset();
   ResetStallDetection();
   return true;
@@ -257,6 +257,13 @@ void SpaceManager::StartCleanerIfNeeded() {
   const uint64_t zone_size = context_.geometry.zone_size;
   const uint64_t target_bytes = GetReserve(true) + batch_bytes_ + max_allocation_bytes_ + batch_bytes_ / 4;
   const bool is_needed = GetProspectiveBytes() < target_bytes;
+  // What evictions leave of a zone belongs to other jobs. Cleaning it only when needed would block their
+  // writes.
+  if (!cleaner_.is_running() && !is_needed &&
+      GetProspectiveBytes() < target_bytes + GetUsage().free_bytes / 4 * 3 && HasSpace(zone_size)) {
+    const std::optional<uint32_t> zone = zones_.TakeEvictedZone();
+    if (zone && !separator_.VacateZone(*zone)) return cleaner_.CleanZone(*zone);
+  }
   // A burst of writes runs at full speed only as long as there are free zones.
   const bool is_useful =
       has_spare_time_ && GetProspectiveBytes() < target_bytes + GetUsage().free_bytes / 4 * 3;

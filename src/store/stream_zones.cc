@@ -29,8 +29,11 @@ std::optional<StreamZones::Allocation> StreamZones::Allocate(uint64_t stream, ui
   return allocation;
 }
 
-void StreamZones::OpenZone(uint64_t stream) {
-  const uint32_t zone = zones_.OpenZoneOutsideLog();
+void StreamZones::OpenZone(uint64_t stream) { AddZone(stream, zones_.OpenZoneOutsideLog()); }
+
+void StreamZones::OpenZoneAfterLog(uint64_t stream) { AddZone(stream, zones_.OpenZoneAfterLog()); }
+
+void StreamZones::AddZone(uint64_t stream, uint32_t zone) {
   streams_.push_back({stream,
                       {{context_.geometry.GetZoneAddress(zone), context_.geometry.zone_size},
                        MakeReleaser([this, zone] { zones_.CloseZone(zone); })}});

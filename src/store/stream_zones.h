@@ -32,6 +32,7 @@ class StreamZones {
   std::optional<Allocation> Allocate(uint64_t stream, uint64_t max_length);
   // Requires a free zone whose release is durable.
   void OpenZone(uint64_t stream);
+  void OpenZoneAfterLog(uint64_t stream);  // Likewise. See ZoneTable::OpenZoneAfterLog.
   // Gives up the unused ends of the streams' zones, which lets the cleaner reclaim them.
   void CloseStreams() { streams_.clear(); }
 
@@ -47,6 +48,8 @@ class StreamZones {
     uint64_t id = 0;
     Allocation remainder;
   };
+
+  void AddZone(uint64_t stream, uint32_t zone);
 
   Context& context_;
   ZoneTable& zones_;

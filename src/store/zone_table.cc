@@ -88,6 +88,14 @@ uint32_t ZoneTable::OpenZoneOutsideLog() {
   return zone;
 }
 
+uint32_t ZoneTable::OpenZoneAfterLog() {
+  const auto next = free_zones_.lower_bound(next_zone_);
+  const uint32_t zone = *(next == free_zones_.end() ? free_zones_.begin() : next);
+  free_zones_.erase(zone);
+  zones_[zone].state = State::kOpen;
+  return zone;
+}
+
 void ZoneTable::CloseZone(uint32_t zone) {
   zones_[zone].state = State::kClosed;
   releasable_count_ += zones_[zone].IsReleasable();
@@ -127,6 +135,24 @@ void ZoneTable::FreeUnpinnedZones() {
     free_zones_.insert(zone);
     return true;
   });
+}
+
+void ZoneTable::RecordEviction(uint32_t zone) {
+  zones_[zone].has_deletions = zones_[zone].has_evictions = true;
+  evicted_zones_.insert(zone);
+}
+
+std::optional<uint32_t> ZoneTable::TakeEvictedZone() {
+  constexpr uint64_t kZoneBytesPerLiveByte = 32;
+  while (!evicted_zones_.empty()) {
+    const uint32_t index = evicted_zones_.extract(evicted_zones_.begin()).value();
+    const Zone& zone = zones_[index];
+    if (zone.state == State::kClosed && zone.has_evictions && !zone.has_checkpoint && zone.live_bytes != 0 &&
+        zone.live_bytes <= geometry_.zone_size / kZoneBytesPerLiveByte) {
+      return index;
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<uint32_t> ZoneTable::SelectVictim(uint64_t max_live_bytes, uint64_t page_range_overhead,

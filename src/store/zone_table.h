@@ -20,7 +20,9 @@ class ZoneTable {
   void AddPageRanges(uint32_t zone, int64_t delta) { zones_[zone].page_range_count += delta; }
   // Reports that the zone has lost bytes to the deletion of an object.
   void RecordDeletion(uint32_t zone) { zones_[zone].has_deletions = true; }
-  void RecordEviction(uint32_t zone) { zones_[zone].has_deletions = zones_[zone].has_evictions = true; }
+  void RecordEviction(uint32_t zone);
+  // Returns a zone that evictions have almost emptied, each at most once for each eviction.
+  std::optional<uint32_t> TakeEvictedZone();
   uint64_t GetLiveBytes(uint32_t zone) const { return zones_[zone].live_bytes; }
   // False for a zone that the cleaner or chunks have filled, or that the log has left before Open.
   bool IsLogZone(uint32_t zone) const { return zones_[zone].end_log_index != 0; }
@@ -38,6 +40,8 @@ class ZoneTable {
   void CloseZonesBefore(uint64_t position);
   // Opens the free zone that the log would reach last. Requires a free zone.
   uint32_t OpenZoneOutsideLog();
+  // For chunks. Consecutive results are adjacent if possible, and near the log, which takes the seals.
+  uint32_t OpenZoneAfterLog();
   void CloseZone(uint32_t zone);
 
   // Returns the closed zones without live bytes, including those with parts of the checkpoint.
@@ -79,6 +83,7 @@ class ZoneTable {
   std::vector<Zone> zones_;
   absl::btree_set<uint32_t> free_zones_;
   std::vector<uint32_t> released_zones_;
+  absl::btree_set<uint32_t> evicted_zones_;  // Since TakeEvictedZone has last looked at them.
   int64_t releasable_count_ = 0;
   uint64_t total_live_bytes_ = 0;
   // A log index is a log position divided by the zone size.
