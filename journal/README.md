@@ -60,6 +60,8 @@ the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each
 - [The migration protocol, modelled before it is built](migration-protocol.md)
 - [The migration worker, and when data migrates](migration.md)
 - [Evictions, and surviving the loss of a former group](retirement.md)
+- [The expiry of eviction records](expiry.md)
+- [Sustained writes: pacing, and the order of uploads and seals](sustained-writes.md)
 - [Restoring a backup from before a migration](migration-restore.md)
 
 ## Metadata

@@ -63,7 +63,7 @@ A restore adopts a base that has k chunks, not only a complete one, and repairs 
 ## Not modelled
 
 Moves, more than one segment, the deletion of a file, reads that skip the groups under a lease, checksums, the loss of more than m chunks, and fairness.
-The loss of both disks of a former group has [a model of its own](retirement.md). That file also says which of these rules the storage servers make stricter, and that step 6 is not built.
+The loss of both disks of a former group has [a model of its own](retirement.md). That file also says which of these rules the storage servers make stricter. [Step 6](expiry.md) is built with other rules.
 
 ## Result
 

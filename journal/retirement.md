@@ -58,10 +58,4 @@ The model's leader knows of a failure at once. The real one needs about a second
 
 **Writes to the units of a waiting group wait** for its disks or for `disk accept-loss`, as any write to it does. Moving them to other groups needs a fence for the case that the disks return.
 
-**Eviction records do not expire** (OTHER240). The object stays until its file is deleted, with a directory entry, a record and an empty page. `layout_version` is the log position that
-[the protocol's](migration-protocol.md) floor needs, and `retired_end` says which objects may go. What is missing:
-
-- A floor in the map, raised rarely, because each raise sends every client to the leader. New objects must inherit it, or it must apply to all objects, as `lost_version` does.
-- The same fence for truncations, seals and evictions.
-- A replicated, conditional drop of the object.
-- An audit that takes an absent object for expired and not for deleted, and adopts a base that no record names.
+Eviction records now [expire](expiry.md).

@@ -12,7 +12,7 @@ constexpr size_t kAttemptsPerStep = 256;
 AttemptDriver::AttemptDriver(SpeculativeState& state, Transport& transport, const ClusterState& cluster)
     : state_(state),
       cluster_(cluster),
-      evictions_(state, transport, cluster.committed_map()),
+      evictions_(state, transport, cluster),
       deletions_(state, transport, cluster.committed_map()) {
   lifetime_.SchedulePeriodically(state_.executor(), kStepInterval, [this] { RunStep(); });
   lifetime_.SchedulePeriodically(state_.executor(), kExpiryInterval, [this] {

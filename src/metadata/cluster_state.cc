@@ -224,6 +224,19 @@ Result<void> ClusterState::ChangeGroup(const ChangeGroupRequest& request) {
   return {};
 }
 
+void ClusterState::RaiseExpiryFloors(const std::set<GroupId>& ids) {
+  ClusterMapUpdate changes;
+  for (const GroupId id : ids) {
+    GroupInfo group = map_.groups.at(id.value);
+    if (!IsMovable(map_, group) || !group.past_memberships.empty()) continue;
+    ++group.epoch.value;
+    group.expiry_epoch = group.epoch;
+    group.expiry_version = map_.version + 1;
+    changes.groups.push_back(std::move(group));
+  }
+  SubmitChanges(std::move(changes));
+}
+
 Result<void> ClusterState::AttachGroups(const AttachGroupsRequest& request) {
   Result<std::vector<GroupInfo>> groups =
       PlanAttachment(map_, controller_, first_epoch_, request.required_disks);

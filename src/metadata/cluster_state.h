@@ -1,6 +1,8 @@
 // The leader's cluster map: membership changes, replica groups and the placement of segments.
 #pragma once
 
+#include <set>
+
 #include "metadata/group_selector.h"
 #include "metadata/maintenance.h"
 #include "metadata/map_update_cache.h"
@@ -28,6 +30,8 @@ class ClusterState {
   Result<void> SetMaintenance(const SetMaintenanceRequest& request);
   Result<void> ChangeGroup(const ChangeGroupRequest& request);
   Result<void> AttachGroups(const AttachGroupsRequest& request);
+  // Starts an epoch with a new GroupInfo::expiry_version, unless a member is down or is being replaced.
+  void RaiseExpiryFloors(const std::set<GroupId>& ids);
   void AdoptDisk(uint64_t uuid) { controller_.AdoptDisk(uuid); }
   bool is_awaiting_attachment() const { return is_awaiting_attachment_; }
 

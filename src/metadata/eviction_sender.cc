@@ -1,6 +1,7 @@
 #include "metadata/eviction_sender.h"
 
 #include "common/backoff.h"
+#include "metadata/eviction_expirer.h"
 
 namespace fairfs {
 namespace {
@@ -98,6 +99,7 @@ void EvictionSender::EndAttempt(const AttemptId& id, uint64_t retired_end) {
         base.retired_end = retired_end;
     }
     StoreSegment(transaction, *inode, *layout);
+    LogExpiry(transaction, *attempt, *layout, cluster_.map().version);
   }
   transaction.Submit();
 }

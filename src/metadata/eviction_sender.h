@@ -5,6 +5,7 @@
 #include <map>
 
 #include "metadata/bases.h"
+#include "metadata/cluster_state.h"
 #include "protocol/eviction_messages.h"
 
 namespace fairfs {
@@ -12,9 +13,8 @@ namespace fairfs {
 // Each group has its own queue, so one that is offline delays only its own evictions.
 class EvictionSender {
  public:
-  // `map` is the committed cluster map.
-  EvictionSender(SpeculativeState& state, Transport& transport, const ClusterMap& map)
-      : state_(state), transport_(transport), map_(map) {}
+  EvictionSender(SpeculativeState& state, Transport& transport, const ClusterState& cluster)
+      : state_(state), transport_(transport), cluster_(cluster), map_(cluster.committed_map()) {}
 
   // `attempt` must be kEvicting in a committed record. Does nothing if it is already in progress.
   void StartEviction(const AttemptRecord& attempt);
@@ -48,6 +48,7 @@ class EvictionSender {
 
   SpeculativeState& state_;
   Transport& transport_;
+  const ClusterState& cluster_;
   const ClusterMap& map_;
   std::map<AttemptId, Progress> evictions_;
   std::map<GroupId, GroupQueue> queues_;

@@ -110,6 +110,7 @@ Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, L
       auditor_(state_, transport, cluster_, trimmer, reclaimer_,
                [this](FileId file) { ResumeBlockedRequests(file); }),
       migrations_(state_, transport, cluster_),
+      expirer_(state_, transport, cluster_, options.expiry_interval),
       disk_witness_(executor, transport, replica, poller, cluster_.committed_map()) {
   Transaction transaction(state_);
   CreateRootIfMissing(transaction);

@@ -4,6 +4,7 @@
 #include "metadata/base_liveness.h"
 #include "metadata/cluster_state.h"
 #include "metadata/disk_witness.h"
+#include "metadata/eviction_expirer.h"
 #include "metadata/file_lease_table.h"
 #include "metadata/group_verifier.h"
 #include "metadata/job_activity.h"
@@ -102,6 +103,7 @@ class Leader {
   const LogTrimmer& trimmer_;
   RestoreAuditor auditor_;
   MigrationTable migrations_;
+  EvictionExpirer expirer_;
   DiskWitness disk_witness_;
   ReportClock report_clock_{state_, poller_.EstimateReportTime()};
 

@@ -28,6 +28,8 @@ struct MetadataOptions {
   // Optional. Runs once if the server stops because its store is damaged or belongs to another log.
   std::function<void(const Error&)> on_failure;
   GroupLookup look_up_groups;  // Optional.
+  // Eviction records expire after one to two of these. Each costs their groups an epoch.
+  Duration expiry_interval = 30min;
 };
 
 }  // namespace fairfs

@@ -153,7 +153,7 @@ void RestoreAuditor::ContinueAudit(FileId file) {
     if (audit.was_deleted) {
       BaseAuditor::DistrustBases(transaction, *inode, segments[index]);
     } else {
-      audit.step_segments[segments[index].index].has_evictions = true;
+      audit.step_segments[segments[index].index].has_bases = true;
     }
   }
   std::map<GroupId, std::vector<DiskId>> witnesses;  // Empty unless an absent object needs one.
@@ -211,20 +211,24 @@ void RestoreAuditor::ContinueAudit(FileId file) {
 void RestoreAuditor::AuditBases(FileId file, Callback<void> done) {
   std::vector<std::pair<uint32_t, MigratedSegment>> segments;
   for (const auto& [index, segment] : std::exchange(audits_.at(file).step_segments, {})) {
-    if (segment.has_evictions && bases_) segments.emplace_back(index, segment);
+    // One object of each base never expires.
+    const bool may_have_expired = segment.has_evictions && bases_;
+    audits_.at(file).has_deleted_object |= segment.missing_data_end != 0 && !may_have_expired;
+    if ((segment.has_bases || segment.has_evictions) && bases_) segments.emplace_back(index, segment);
   }
   const size_t count = segments.size();
   auto audit_segment = [this, file, segments = std::move(segments)](size_t position, Callback<void> next) {
     const auto& [index, segment] = segments[position];
-    bases_->AuditSegment({file, index, audits_.at(file).generation.value_or(0), segment.has_lost_generation},
-                         [this, file, correction = segment.digest_correction,
-                          next = std::move(next)](const Result<AuditedBases>& bases) mutable {
-                           if (!bases) return next(ForwardError(bases));
-                           Audit& audit = audits_.at(file);
-                           audit.base_data_end = std::max(audit.base_data_end, bases->data_end);
-                           if (bases->is_unchanged) audit.digest += correction;
-                           next({});
-                         });
+    bases_->AuditSegment(
+        {file, index, audits_.at(file).generation.value_or(0), segment.has_lost_generation},
+        [this, file, segment = segment, next = std::move(next)](const Result<AuditedBases>& bases) mutable {
+          if (!bases) return next(ForwardError(bases));
+          Audit& audit = audits_.at(file);
+          audit.base_data_end = std::max(audit.base_data_end, bases->data_end);
+          audit.has_deleted_object |= bases->data_end < segment.missing_data_end;
+          if (bases->is_unchanged) audit.digest += segment.digest_correction;
+          next({});
+        });
   };
   RunConcurrentLoop(count, kSegmentConcurrency, std::move(audit_segment), std::move(done));
 }
@@ -256,7 +260,12 @@ void RestoreAuditor::RecordObject(const Inode& inode, const SegmentLayout& layou
   const bool is_lost = IsGenerationLost(reply.generation, layout, restores);
   // The backup's unfinished truncation may have removed all of its data, or a deletion the remainder.
   const bool was_truncated = inode.has_restored_truncation && backup.data_end > inode.attributes.size;
-  audit.has_deleted_object |= reply.data_end < backup.data_end && !is_lost && !was_truncated;
+  MigratedSegment& segment = audit.step_segments[layout.index];
+  if (reply.data_end < backup.data_end && !is_lost && !was_truncated) {
+    segment.missing_data_end = std::max(segment.missing_data_end, backup.data_end);
+    if (reply.data_bytes == 0)
+      segment.digest_correction += backup.digest - (reply.data_end != 0 ? reply.digest : 0);
+  }
   // The mark of a deletion from the restore of an older backup, or a truncation that may have replaced it.
   audit.has_deleted_object |=
       !inode.backup_id && is_lost && reply.generation >= restores.back().begin + kMinRestoreGenerationGap;
@@ -265,7 +274,6 @@ void RestoreAuditor::RecordObject(const Inode& inode, const SegmentLayout& layou
     audit.lost_ranges.push_back(GetSegmentRange(layout.index, inode.segment_size));
   audit.data_end = std::max(audit.data_end, reply.data_end);
   if (reply.data_end != 0) audit.digest += reply.digest;
-  MigratedSegment& segment = audit.step_segments[layout.index];
   segment.has_lost_generation |= is_lost;
   segment.has_evictions |= reply.has_evictions;
   if (reply.has_evictions && reply.data_bytes == 0 && reply.data_end != 0 &&

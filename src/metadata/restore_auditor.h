@@ -35,7 +35,11 @@ class RestoreAuditor {
  private:
   struct MigratedSegment {
     bool has_lost_generation = false;
+    bool has_bases = false;  // In the backup.
     bool has_evictions = false;
+    // The highest data end in the backup of an object that now has a lower one. It was deleted, unless its
+    // eviction records have expired.
+    uint64_t missing_data_end = 0;
     // Gives the emptied objects their digests from the backup, if their bases have the same contents.
     uint64_t digest_correction = 0;
   };

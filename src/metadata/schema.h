@@ -46,6 +46,7 @@ enum class Table : char {
   kTruncation = 't',    // file: TruncationRecord
   kBackupObject = 'u',  // file, backup id, segment, group: BackupObjectRecord
   kExtendedAttribute = 'x',  // file, name: string
+  kExpiry = 'y',             // base: ExpiryRecord
 };
 
 inline Table GetTable(std::string_view key) { return static_cast<Table>(key[0]); }
@@ -57,7 +58,7 @@ constexpr bool IsScanned(Table table) {
          table == Table::kQuota || table == Table::kGroupQuota || table == Table::kProjectQuota ||
          table == Table::kSegment || table == Table::kExtendedAttribute || table == Table::kOtherLinks ||
          table == Table::kTrash || table == Table::kTrashExpiry || table == Table::kFileHandle ||
-         table == Table::kAttempt || table == Table::kSharedHandle;
+         table == Table::kAttempt || table == Table::kSharedHandle || table == Table::kExpiry;
 }
 
 // Whether the leader acts on the table's writes when they commit.
@@ -261,6 +262,16 @@ struct BaseLocation {
 
   FileId file;
   uint32_t segment = 0;
+};
+
+// The objects whose eviction records of one base are yet to expire.
+struct ExpiryRecord {
+  static constexpr size_t kRequiredFieldCount = 4;
+
+  FileId file;
+  uint32_t segment = 0;
+  uint64_t map_version = 0;  // When the evictions ended.
+  std::vector<GroupId> groups;
 };
 
 struct QuotaRecord {

@@ -395,6 +395,11 @@ void SegmentMover::LogMove(SegmentKey key) {
   // After a truncation, clients have a generation that passes the seals.
   if (!layout || inode->generation > move.generation || move.sealed_groups.empty()) return;
 
+  // Only its own group knows the retry of a migrated write, and a seal cannot report expired evictions.
+  for (const BaseRecord& base : layout->bases.bases) {
+    if (const uint64_t end = GetBaseDataEnd(base); end != 0)
+      move.held_ranges.push_back({base.range.begin, AlignUp(end, layout->stripe_unit)});
+  }
   std::vector<ByteRange> kept_ranges = MergeRanges(
       std::move(move.held_ranges), move.max_gap, move.is_exact ? kMaxHeldRangeCount : kMaxInexactRangeCount);
   const ByteRange range = GetSegmentRange(key.second, inode->segment_size);

@@ -98,6 +98,10 @@ struct GroupInfo {
   // Unless zero, the loss of every full copy was accepted just after this version of the map. The objects may
   // lack earlier writes and eviction records, so layouts of this version or an earlier one are refused.
   uint64_t lost_version = 0;
+  // The floor: eviction records from before this version of the map, which began `expiry_epoch`, may have
+  // expired. So an older layout can access only ranges that its object stores. See journal/expiry.md.
+  uint64_t expiry_version = 0;
+  Epoch expiry_epoch;
 
   const GroupMember* FindMember(DiskId disk) const;
   bool IsServerAllowed(ServerId server) const;

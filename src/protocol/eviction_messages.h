@@ -1,5 +1,5 @@
-// The requests with which a migration inspects and empties objects. Types 109 to 119. See
-// journal/migration-protocol.md.
+// The requests with which a migration inspects and empties objects. Types 109 to 119, and 800.
+// See journal/migration-protocol.md.
 #pragma once
 
 #include "protocol/migration.h"
@@ -52,6 +52,20 @@ struct EvictExtentsRequest {
   std::vector<ObjectEviction> objects;
   FileSystemIdentity file_system;  // See DeleteFilesRequest.
   bool is_relayed = false;         // As in TruncateObjectsRequest.
+};
+
+// Removes eviction records from every member of one group, and the objects that have nothing else. An object
+// that was truncated or sealed keeps them. Idempotent. `disk` is the primary.
+struct ExpireEvictionsRequest {
+  static constexpr MessageType kType = 800;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = EmptyReply;
+
+  GroupId group;
+  DiskId disk;
+  Epoch epoch;
+  std::vector<ObjectExpiry> objects;  // Their evictions ended before GroupInfo::expiry_version.
+  FileSystemIdentity file_system;     // See DeleteFilesRequest.
 };
 
 }  // namespace fairfs

@@ -66,6 +66,11 @@ BaseId GetKnownBase(const SegmentBases& segment, uint64_t file_offset) {
   return base == nullptr ? segment.floor : base->id;
 }
 
+bool IsBelowBaseDataEnd(const SegmentBases& segment, uint64_t file_offset) {
+  const BaseRecord* base = FindBase(segment, file_offset);
+  return base != nullptr && file_offset < GetBaseDataEnd(*base);
+}
+
 std::vector<BaseId> ListOverlappingBases(const SegmentBases& segment, ByteRange range) {
   std::vector<BaseId> ids;
   for (const BaseRecord& base : segment.bases) {

@@ -17,6 +17,8 @@ Result<void> ValidateSegmentBases(const SegmentBases& segment);
 const BaseRecord* FindBase(const SegmentBases& segment, uint64_t file_offset);
 // Returns the id that a read or a conditional write at `file_offset` names.
 BaseId GetKnownBase(const SegmentBases& segment, uint64_t file_offset);
+// True if `file_offset` is inside a base and before the end of its data.
+bool IsBelowBaseDataEnd(const SegmentBases& segment, uint64_t file_offset);
 
 // Returns the ids of the bases that overlap `range`, in order.
 std::vector<BaseId> ListOverlappingBases(const SegmentBases& segment, ByteRange range);
@@ -78,6 +80,15 @@ struct EvictionRecord {
 
   friend bool operator==(const EvictionRecord&, const EvictionRecord&) = default;
 };
+
+// Names the eviction records of `base` in one object of a given group.
+struct ObjectExpiry {
+  FileId file;
+  uint32_t segment = 0;
+  BaseId base;
+};
+
+inline constexpr size_t kMaxExpiryCount = 1024;  // In one request or log record.
 
 Result<void> ValidateEviction(const EvictionRecord& record);
 

@@ -32,6 +32,7 @@ struct ObjectTarget {
   BaseId known_base;
   // SegmentLayout::map_version, unless the request does not depend on the bases. See GroupInfo::lost_version.
   uint64_t layout_version = UINT64_MAX;
+  bool has_base_data = false;  // Of a write's stripe unit, which therefore cannot move.
 };
 
 // A writer's statement that it has no write in flight below `size`. If it writes sequentially, it will not

@@ -17,10 +17,24 @@ Result<void> CheckBase(const GroupInfo& group, const ObjectTarget& target, BaseI
                    target.object.file, required_base);
 }
 
+Result<void> CheckExpiryVersion(const GroupInfo& group, const ObjectTarget& target) {
+  if (target.layout_version >= group.expiry_version) return {};
+  return MakeError(ErrorCode::kStaleGeneration,
+                   "the layout of file {} precedes expiry_version {} of group {}", target.object.file,
+                   group.expiry_version, group.id);
+}
+
+// Requires the object's page.
+bool HasUnwrittenRange(Store& store, const WriteRequest& request, uint64_t length) {
+  const std::optional<ReadPlan> plan = store.PlanRead(request.target.object, request.offset, length);
+  return !plan || !ListUnwrittenRanges(*plan).empty();
+}
+
 }  // namespace
 
 Result<void> CheckReadBase(const GroupInfo& group, const ObjectTarget& target, const ReadPlan& plan) {
   Result<void> checked = CheckBase(group, target, plan.required_base);
+  if (checked) checked = CheckExpiryVersion(group, target);
   // Stored data is current under every base.
   return checked || CountDataBytes(plan) == plan.length ? Result<void>() : checked;
 }
@@ -34,6 +48,21 @@ Result<void> CheckWriteBase(const GroupInfo& group, const WriteRequest& request,
   if (!eviction || limit == Version() || eviction->version < limit) return {};
   return MakeError(ErrorCode::kStaleGeneration, "offset {} of file {} has migrated since its version_limit",
                    request.offset, request.target.object.file);
+}
+
+Result<void> CheckWriteFloor(const GroupContext& group, const WriteRequest& request, uint64_t length) {
+  Result<void> checked = CheckExpiryVersion(group.info, request.target);
+  const Version limit = request.version_limit.value_or(Version());
+  if (checked && limit != Version() && limit.epoch < group.info.expiry_epoch) {
+    checked = MakeError(ErrorCode::kStaleGeneration, "version_limit precedes expiry_epoch {} of group {}",
+                        group.info.expiry_epoch, group.info.id);
+  }
+  // Stored data shows that the range is not retired, and has the versions that the limit needs.
+  return checked || HasUnwrittenRange(group.disk.GetStore(), request, length) ? checked : Result<void>();
+}
+
+bool HasExpired(const GroupContext& group, const WriteRequest& request, uint64_t length, Version version) {
+  return version.epoch < group.info.expiry_epoch && HasUnwrittenRange(group.disk.GetStore(), request, length);
 }
 
 std::vector<ByteRange> ListUnwrittenRanges(const ReadPlan& plan) {

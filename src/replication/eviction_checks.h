@@ -14,6 +14,10 @@ Result<void> CheckReadBase(const GroupInfo& group, const ObjectTarget& target, c
 // kStaleGeneration if the write names an older base, or if an evicted write may exceed its `version_limit`.
 Result<void> CheckWriteBase(const GroupInfo& group, const WriteRequest& request,
                             const std::optional<EvictionRecord>& eviction);
+// The same for a record that may have expired. These two require the object's page.
+Result<void> CheckWriteFloor(const GroupContext& group, const WriteRequest& request, uint64_t length);
+// For the retry of a write that has `version`. True if it has migrated, and its record has expired.
+bool HasExpired(const GroupContext& group, const WriteRequest& request, uint64_t length, Version version);
 
 // See ReadReply::unwritten_ranges.
 std::vector<ByteRange> ListUnwrittenRanges(const ReadPlan& plan);

@@ -291,7 +291,9 @@ Result<DataEndReply> GroupReplica::GetDataEnd(const ObjectTarget& target) const 
 
 bool GroupReplica::ShouldRedirect(const ReadRequest& request) const {
   if (request.may_redirect && is_slower_replica_) return true;
-  if (!request.may_redirect || request.streaming_unit == 0 || !replica_index_) return false;
+  if (!request.may_redirect || request.streaming_unit == 0 || request.streaming_unit == kNoReadAhead ||
+      !replica_index_)
+    return false;
   Store& store = group_->disk.GetStore();
   const std::optional<ReadPlan> plan =
       store.PlanRead(request.target.object, request.offset, request.length, /*max_extent_count=*/2);

@@ -43,6 +43,7 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   void Truncate(const TruncateObjectsRequest& request, Callback<TruncateObjectsReply> done);
   Coroutine SnapshotObject(SnapshotObjectRequest request, Callback<SnapshotObjectReply> done);
   void EvictExtents(const EvictExtentsRequest& request, Callback<EvictExtentsReply> done);
+  Coroutine ExpireEvictions(ExpireEvictionsRequest request, Callback<EmptyReply> done);
   // Returns true if the other member is faster or streams the requested unit. Loads no index page.
   bool ShouldRedirect(const ReadRequest& request) const;
   void Read(const ReadRequest& request, ReplyCallback<ReadRequest> done);
@@ -53,6 +54,7 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
 
   void Replicate(ReplicateRequest request, Buffer payload, Callback<EmptyReply> done);
   Coroutine StoreEviction(EvictExtentsRecord record, Callback<EmptyReply> done);
+  void StoreExpiry(ExpireEvictionsRecord record, Callback<EmptyReply> done);
   void Fetch(FetchRequest request, ReplyCallback<FetchRequest> done);
   void MergeFromPrimary(Callback<EmptyReply> done);
   ListRequestsReply ListRequests(const ListRequestsRequest& request) const;
@@ -93,7 +95,6 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   Result<void> CheckHistoryIsFinal() const;
   // Returns the object's element of EvictExtentsReply::retired_ends.
   Coroutine EvictObject(EvictExtentsRecord record, Callback<uint64_t> done);
-  Coroutine SendEviction(DiskId member, EvictExtentsRecord record, Callback<void> done);
   void HandleDamagedObject(const ObjectId& object);
   void RunBackfillPass();
 

@@ -31,6 +31,33 @@ Result<void> AppendDataRanges(const ReadPlan& plan, std::vector<ByteRange>& rang
   return {};
 }
 
+// Repeats `request` until its member has answered or the epoch has ended.
+template <typename Request>
+Coroutine SendToMember(std::shared_ptr<GroupContext> group, Request request, Callback<void> done) {
+  Executor& executor = group->disk.executor;
+  for (uint32_t attempt = 0; !group->is_retired; ++attempt) {
+    const Result<EmptyReply> reply = co_await AwaitCallback<EmptyReply>([&](auto resume) {
+      SendRequest(group->disk.transport, group->GetAddress(request.target.disk), request, kEvictionTimeout,
+                  std::move(resume));
+    });
+    if (reply) co_return done({});
+    co_await AwaitTask(
+        [&](Task resume) { executor.ScheduleAfter(ComputeBackoff(executor, attempt), std::move(resume)); });
+  }
+  done(group->MakeRetiredError());
+}
+
+// Sets the target of `request` for each peer.
+template <typename Request>
+void SendToPeers(const std::shared_ptr<GroupContext>& group, Request request, Callback<void> done) {
+  const std::vector<GroupMember> peers = group->ListPeers();
+  auto send = [group, peers, request = std::move(request)](size_t index, Callback<void> sent) mutable {
+    request.target = group->MakeTarget(peers[index].disk);
+    SendToMember(group, request, std::move(sent));
+  };
+  RunConcurrentLoop(peers.size(), peers.size(), std::move(send), std::move(done));
+}
+
 }  // namespace
 
 Result<void> GroupReplica::CheckHistoryIsFinal() const {
@@ -118,12 +145,9 @@ Coroutine GroupReplica::EvictObject(EvictExtentsRecord record, Callback<uint64_t
   Result<void> result = co_await AwaitCallback<void>(
       [&](auto resume) { AppendEviction(group_, kUrgentJob, record, std::move(resume)); });
   if (result) {
-    const std::vector<GroupMember> peers = group_->ListPeers();
-    const auto send = [&](size_t index, Callback<void> sent) {
-      SendEviction(peers[index].disk, record, std::move(sent));
-    };
-    result = co_await AwaitCallback<void>(
-        [&](auto resume) { RunConcurrentLoop(peers.size(), peers.size(), send, std::move(resume)); });
+    result = co_await AwaitCallback<void>([&](auto resume) {
+      SendToPeers(group_, ReplicateEvictionRequest{{}, record}, std::move(resume));
+    });
   }
   if (!group_->is_retired) pipeline_->ReleaseSequence(sequence);
   if (!result) co_return done(ForwardError(result));
@@ -145,22 +169,6 @@ Coroutine GroupReplica::EvictObject(EvictExtentsRecord record, Callback<uint64_t
   done(range.end);
 }
 
-Coroutine GroupReplica::SendEviction(DiskId member, EvictExtentsRecord record, Callback<void> done) {
-  const std::shared_ptr<GroupContext> group = group_;
-  const ReplicateEvictionRequest request{group->MakeTarget(member), record};
-  Executor& executor = group->disk.executor;
-  for (uint32_t attempt = 0; !group->is_retired; ++attempt) {
-    const Result<EmptyReply> reply = co_await AwaitCallback<EmptyReply>([&](auto resume) {
-      SendRequest(group->disk.transport, group->GetAddress(member), request, kEvictionTimeout,
-                  std::move(resume));
-    });
-    if (reply) co_return done({});
-    co_await AwaitTask(
-        [&](Task resume) { executor.ScheduleAfter(ComputeBackoff(executor, attempt), std::move(resume)); });
-  }
-  done(group->MakeRetiredError());
-}
-
 Coroutine GroupReplica::StoreEviction(EvictExtentsRecord record, Callback<EmptyReply> done) {
   const std::shared_ptr<GroupReplica> self = shared_from_this();
   if (const Result<void> valid = ValidateEviction(record.eviction); !valid)
@@ -170,6 +178,48 @@ Coroutine GroupReplica::StoreEviction(EvictExtentsRecord record, Callback<EmptyR
   if (stored) co_return done(EmptyReply{});
   if (stored.error().code == ErrorCode::kCorrupt) HandleDamagedObject(record.object);
   done(ForwardError(stored));
+}
+
+// If the epoch ends between the members, the next activation copies the records back, and the leader repeats
+// the request.
+Coroutine GroupReplica::ExpireEvictions(ExpireEvictionsRequest request, Callback<EmptyReply> done) {
+  const std::shared_ptr<GroupReplica> self = shared_from_this();
+  const GroupInfo& info = group_->info;
+  Result<void> result = CheckActivePrimary();
+  if (result) result = CheckHistoryIsFinal();
+  if (result && info.CountSyncedMembers() != info.members.size())
+    result = MakeError(ErrorCode::kUnavailable, "a member of group {} is being backfilled", info.id);
+  if (!result) co_return done(ForwardError(result));
+  ExpireEvictionsRecord record{info.id, std::move(request.objects)};
+  // Such an object stays anyway, and its records hide the data ends from before a truncation.
+  std::erase_if(record.objects, [&](const ObjectExpiry& expiry) {
+    return GetObjectGeneration({info.id, expiry.file, expiry.segment}) != 0;
+  });
+  const Result<EmptyReply> stored =
+      co_await AwaitCallback<EmptyReply>([&](auto resume) { StoreExpiry(record, std::move(resume)); });
+  if (!stored) co_return done(stored);
+  result = co_await AwaitCallback<void>([&](auto resume) {
+    SendToPeers(group_, ReplicateExpiryRequest{{}, record}, std::move(resume));
+  });
+  done(result ? Result<EmptyReply>() : ForwardError(result));
+}
+
+void GroupReplica::StoreExpiry(ExpireEvictionsRecord record, Callback<EmptyReply> done) {
+  const GroupInfo& info = group_->info;
+  if (record.group != info.id || record.objects.size() > kMaxExpiryCount) {
+    return done(MakeError(ErrorCode::kInvalidArgument, "group {} is not {}, or object count {} exceeds {}",
+                          record.group, info.id, record.objects.size(), kMaxExpiryCount));
+  }
+  // A merge ignores the extents of epochs below the complete one, so an old image cannot bring them back.
+  const Epoch complete_epoch = group_->disk.GetStore().GetCompleteEpoch(info.id);
+  if (info.expiry_epoch == Epoch{} || complete_epoch < info.expiry_epoch) {
+    return done(MakeError(ErrorCode::kUnavailable, "group {} has complete epoch {} and expiry_epoch {}",
+                          info.id, complete_epoch, info.expiry_epoch));
+  }
+  group_->AppendRecord(kUrgentJob, std::move(record), Buffer(),
+                       [done = std::move(done)](const Result<void>& stored) mutable {
+                         done(stored ? Result<EmptyReply>() : ForwardError(stored));
+                       });
 }
 
 }  // namespace fairfs

@@ -43,6 +43,16 @@ struct ReplicateEvictionRequest {
   EvictExtentsRecord record;
 };
 
+// Likewise.
+struct ReplicateExpiryRequest {
+  static constexpr MessageType kType = 801;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = EmptyReply;
+
+  MemberTarget target;
+  ExpireEvictionsRecord record;
+};
+
 // Answered once the disk has left all earlier epochs of the group and their writes have completed. Unlike
 // the other requests, it is also accepted by a disk that is not a member.
 struct FenceRequest {

@@ -158,6 +158,10 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
                           "an index page of file {} was lost during the write at offset {}", object.file,
                           request.offset));
   }
+  if (status.version && HasExpired(*group_, request, payload.size(), *status.version))
+    return done(WriteReply{.data_end = GetCommittedDataEnd(object)});
+  if (!status.version) checked = CheckWriteFloor(*group_, request, payload.size());
+  if (!checked) return done(ForwardError(checked));
   // Otherwise a replacement would have data that is not the latest, and could keep none of the object's if
   // this disk lost the page.
   Result<bool> is_window_copied = false;
@@ -440,7 +444,8 @@ bool WritePipeline::MustSpill(const WriteRequest& request) const {
 
 void WritePipeline::WriteWhenReserved(WriteRequest request, Buffer payload, uint64_t budget_bytes,
                                       Callback<WriteReply> done) {
-  const bool is_immovable = MayHoldData(request.target.object, GetUnitRange(request)) ||
+  const bool is_immovable = request.target.has_base_data ||
+                            MayHoldData(request.target.object, GetUnitRange(request)) ||
                             group_->disk.GetStore().FindEviction(request.target.object, request.offset);
   space_->WaitForBudget(budget_bytes, is_immovable,
                         [this, request = std::move(request), payload = std::move(payload),

@@ -22,6 +22,9 @@ MemberTarget GetMemberTarget(const TruncateObjectsRequest& request) {
 MemberTarget GetMemberTarget(const EvictExtentsRequest& request) {
   return {request.disk, request.group, request.epoch};
 }
+MemberTarget GetMemberTarget(const ExpireEvictionsRequest& request) {
+  return {request.disk, request.group, request.epoch};
+}
 MemberTarget GetMemberTarget(const ScrubRequest& request) {
   return {request.disk, request.object.group, request.epoch};
 }
@@ -313,6 +316,10 @@ void StorageShard::RegisterClientHandlers() {
       [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
         replica.EvictExtents(request, OmitPayload(std::move(done)));
       });
+  RegisterGroupHandler<ExpireEvictionsRequest>(
+      [](ServedDisk&, GroupReplica& replica, auto request, const Buffer&, auto done) {
+        replica.ExpireEvictions(std::move(request), OmitPayload(std::move(done)));
+      });
   RegisterGroupHandler<ScrubRequest>(
       [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
         ScrubObject(replica.context(), request.object, request.offset, OmitPayload(std::move(done)));
@@ -329,6 +336,10 @@ void StorageShard::RegisterMemberHandlers() {
   RegisterGroupHandler<ReplicateEvictionRequest>(
       [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
         replica.StoreEviction(request.record, OmitPayload(std::move(done)));
+      });
+  RegisterGroupHandler<ReplicateExpiryRequest>(
+      [](ServedDisk&, GroupReplica& replica, auto request, const Buffer&, auto done) {
+        replica.StoreExpiry(std::move(request.record), OmitPayload(std::move(done)));
       });
   RegisterGroupHandler<ReserveSpaceRequest>(
       [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {

@@ -28,6 +28,24 @@ bool EvictionTable::ApplyPartOfEviction(const EvictExtentsRecord& record, uint64
   return offset < eviction.range.end;
 }
 
+void EvictionTable::ApplyExpiry(const ExpireEvictionsRecord& record) {
+  for (const ObjectExpiry& expiry : record.objects) {
+    const ObjectId object{record.group, expiry.file, expiry.segment};
+    const auto row = table_.rows().find(object);
+    if (row == table_.rows().end()) continue;
+    const DirectoryEntry& entry = objects_.directory().rows().at(object);
+    // Another disk restores a lost page by its digest, which must not change.
+    if (entry.is_page_lost()) continue;
+    record_count_ -= std::erase_if(
+        row->second, [&](const EvictionRecord& eviction) { return eviction.base == expiry.base; });
+    table_.MarkChanged(object);
+    if (!row->second.empty()) continue;
+    table_.rows().erase(row);
+    if (entry.generation == 0 && entry.data_bytes == 0 && entry.digest == 0)
+      objects_.DropObjects(object, object);
+  }
+}
+
 void EvictionTable::HandleWrite(const WriteRecord& record) {
   const auto row = table_.rows().find(record.object);
   if (row == table_.rows().end()) return;

@@ -16,6 +16,8 @@ class EvictionTable {
   // Drops a bounded number of extents from `offset` on, and advances `offset`. Returns false once none
   // remain. The first call stores the record, so no reader takes the dropped extents for holes.
   bool ApplyPartOfEviction(const EvictExtentsRecord& record, uint64_t& offset);
+  // Needs no page.
+  void ApplyExpiry(const ExpireEvictionsRecord& record);
   // Must follow the application of each write.
   void HandleWrite(const WriteRecord& record);
   // Removes the rows from `first` to `last` inclusive.

@@ -155,6 +155,8 @@ Result<void> Index::ApplyRecord(const Record& record, std::span<const DiskRange>
     evictions_.HandleWrite(*write);
   } else if (const auto* evict = std::get_if<EvictExtentsRecord>(&record)) {
     return objects_.CheckIntact(evict->object);  // ApplyPartOfFrame has done the work.
+  } else if (const auto* expiry = std::get_if<ExpireEvictionsRecord>(&record)) {
+    evictions_.ApplyExpiry(*expiry);
   } else if (const auto* chunk_deletion = std::get_if<DeleteChunksRecord>(&record)) {
     ApplyChunkDeletion(objects_, *chunk_deletion);
   } else if (const auto* discard = std::get_if<DiscardRecord>(&record)) {

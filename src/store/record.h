@@ -134,9 +134,16 @@ struct EvictExtentsRecord {
   EvictionRecord eviction;
 };
 
+// Removes the eviction records that `objects` name, and each of those objects that has nothing else. It
+// commutes with WriteRecords and with the evictions of later bases.
+struct ExpireEvictionsRecord {
+  GroupId group;
+  std::vector<ObjectExpiry> objects;
+};
+
 using Record = std::variant<WriteRecord, DiscardRecord, DropObjectRecord, DropGroupRecord, DeleteFilesRecord,
                             RequestsRecord, AcknowledgeLossRecord, CompleteEpochRecord, JoinFileSystemRecord,
                             WitnessLogRecord, CommittedVersionsRecord, EmptyJoinRecord, StaleObjectRecord,
-                            DeleteChunksRecord, EvictExtentsRecord>;
+                            DeleteChunksRecord, EvictExtentsRecord, ExpireEvictionsRecord>;
 
 }  // namespace fairfs

@@ -104,6 +104,7 @@ class Model {
   void ApplyAlternative(const CompleteEpochRecord& /*record*/) {}
   void ApplyAlternative(const DeleteChunksRecord& /*record*/) {}
   void ApplyAlternative(const EvictExtentsRecord& /*record*/) {}
+  void ApplyAlternative(const ExpireEvictionsRecord& /*record*/) {}
 
   ModelState state_;
 };

@@ -481,7 +481,12 @@ Result<void> FaultSchedule::MoveGroup(const ClusterMap& map) {
     return map.FindDisk(member.disk)->server == replacement.server;
   };
   if (!replacement.IsPlaceable() || std::ranges::any_of(group.members, is_on_same_server)) return {};
-  FAIRFS_RETURN_IF_ERROR(cluster_.MoveMember(group, DrawElement(group.members).disk, replacement.id));
+  const Result<void> moved = cluster_.MoveMember(group, DrawElement(group.members).disk, replacement.id);
+  if (!moved) {
+    // The leader may have raised the group's floor since `map`, which starts an epoch.
+    const Result<ClusterStatus> status = cluster_.GetStatus();
+    return status && status->map.groups[group.id.value].expiry_version > map.version ? Result<void>() : moved;
+  }
   RunOverlappingFaults();
   return {};
 }

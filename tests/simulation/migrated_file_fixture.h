@@ -41,6 +41,7 @@ class MigratedFileFixture : public testing::Test {
     options.flash_per_host = 1;
     options.flash.size = 64 * kMiB;
     options.erasure_code = code;
+    options.expiry_interval = expiry_interval_;
     options.migration =
         MigrationOptions{.config = {.is_automatic = false}, .geometry = {128 * kKiB, 4 * kKiB, 512 * kKiB}};
     cluster_ = CreateCluster(seed, options, PlantedBug::kNone);
@@ -150,6 +151,7 @@ class MigratedFileFixture : public testing::Test {
   std::unique_ptr<SimulatedCluster> cluster_;
   std::deque<User> users_;
   std::optional<MessageType> dropped_type_;
+  std::optional<Duration> expiry_interval_;  // For StartCluster.
 
  private:
   uint32_t user_count_ = 0;

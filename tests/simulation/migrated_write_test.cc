@@ -108,19 +108,6 @@ TEST_F(MigratedWriteTest, SizeOfAnOpenFileFollowsEvictionsAndTruncations) {
   ExpectContents(reader, data);
 }
 
-// OTHER240, expected to fail.
-TEST_F(MigratedWriteTest, KnownIssueEmptiedObjectsNeverExpire) {
-  StartCluster();
-  PutFile("data");
-  Migrate();
-  RunFor(5min);
-  const ClusterMap map = cluster_->WaitUntilSettled().value().map;
-  size_t object_count = 0;
-  for (const GroupInfo& group : map.groups)
-    object_count += cluster_->ListObjects(map, group, group.members.front().disk).value().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(object_count, 0), "object_count");
-}
-
 // Appenders and workers run beside the faults.
 class AppendRun {
  public:

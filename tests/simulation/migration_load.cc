@@ -33,6 +33,7 @@ void MigrationLoad::DrawOptions(Random& random, ClusterOptions& options) {
   options.migration = MigrationOptions{
       .config = {.is_automatic = random.DrawChance(0.5), .cold_age = random.DrawDuration(1ms, 3s)},
       .geometry = {cell_size, kCellAlignment, uint64_t{cell_size} << random.DrawBelow(4)}};
+  if (random.DrawChance(0.7)) options.expiry_interval = random.DrawDuration(1s, 5s);
   spdlog::info("code {} on {} storage hosts", FormatErasureCode(*options.erasure_code),
                options.storage_host_count);
 }

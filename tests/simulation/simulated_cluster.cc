@@ -68,7 +68,8 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterOptions& options)
                ListMetadataAddresses(options.metadata_host_count),
                options.max_clock_drift,
                options.migration,
-               options.scrub_period},
+               options.scrub_period,
+               options.expiry_interval},
       admin_executor_(scheduler_, "admin"),
       admin_transport_(network_.CreateTransport(admin_executor_, "admin", {.is_server = true})),
       leader_client_(*admin_transport_, context_.metadata_addresses) {
@@ -315,21 +316,38 @@ Result<std::vector<ObjectSummary>> SimulatedCluster::ListObjects(const ClusterMa
   return std::move(reply->objects);
 }
 
-Result<void> SimulatedCluster::ScrubObjects(const ClusterMap& map) {
+Result<void> SimulatedCluster::ScrubGroup(const ClusterMap& map, const GroupInfo& group) {
   Result<void> result;
-  for (const GroupInfo& group : map.groups) {
-    for (const GroupMember& member : group.members) {
-      const auto objects = ListObjects(map, group, member.disk);
-      FAIRFS_RETURN_IF_ERROR(objects);
-      for (const ObjectSummary& summary : *objects) {
-        const auto reply = CallServer(map.FindDisk(member.disk)->address,
-                                      ScrubRequest{member.disk, group.epoch, summary.object});
-        FAIRFS_RETURN_IF_ERROR(reply);
-        if (reply->unrepaired_count == 0) continue;
-        result = MakeError(ErrorCode::kCorrupt, "file {} is damaged on disk {} of {}", summary.object.file,
-                           member.disk, DescribeGroup(group));
-      }
+  for (const GroupMember& member : group.members) {
+    const auto objects = ListObjects(map, group, member.disk);
+    FAIRFS_RETURN_IF_ERROR(objects);
+    for (const ObjectSummary& summary : *objects) {
+      const auto reply = CallServer(map.FindDisk(member.disk)->address,
+                                    ScrubRequest{member.disk, group.epoch, summary.object});
+      FAIRFS_RETURN_IF_ERROR(reply);
+      if (reply->unrepaired_count == 0) continue;
+      result = MakeError(ErrorCode::kCorrupt, "file {} is damaged on disk {} of {}", summary.object.file,
+                         member.disk, DescribeGroup(group));
     }
+  }
+  return result;
+}
+
+Result<void> SimulatedCluster::ScrubObjects(const ClusterMap& first_map) {
+  ClusterMap map = first_map;
+  Result<void> result;
+  for (size_t index = 0; index < first_map.groups.size();) {
+    const Result<void> scrubbed = ScrubGroup(map, map.groups[index]);
+    if (!scrubbed && scrubbed.error().code != ErrorCode::kCorrupt) {
+      // A healthy group starts an epoch too, when the leader raises its floor.
+      Result<ClusterStatus> status = context_.expiry_interval ? WaitUntilSettled() : ForwardError(scrubbed);
+      FAIRFS_RETURN_IF_ERROR(status);
+      if (status->map.groups[index].expiry_version == map.groups[index].expiry_version) return scrubbed;
+      map = std::move(status->map);
+      continue;
+    }
+    if (!scrubbed) result = scrubbed;
+    ++index;
   }
   return result && context_.migration ? ScrubChunks(*this, map) : result;
 }

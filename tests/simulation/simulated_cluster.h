@@ -29,6 +29,7 @@ struct ClusterOptions {
   std::optional<ErasureCode> erasure_code;
   std::optional<MigrationOptions> migration;  // See SimulationContext. Each host adds its identity.
   std::optional<Duration> scrub_period;
+  std::optional<Duration> expiry_interval;  // See MetadataOptions.
 };
 
 // The methods that wait advance virtual time, so they must not be called from a task.
@@ -89,7 +90,7 @@ class SimulatedCluster {
 
   Result<std::vector<ObjectSummary>> ListObjects(const ClusterMap& map, const GroupInfo& group, DiskId disk);
   // Verifies and repairs every copy of every object. Fails if damage remains.
-  Result<void> ScrubObjects(const ClusterMap& map);
+  Result<void> ScrubObjects(const ClusterMap& first_map);
   // Requires a settled cluster with no operation in progress.
   Result<void> CheckReplicasAreEqual(const ClusterMap& map);
   // Returns the violations of the history, and acknowledgements of writes that were not on two servers.
@@ -101,6 +102,7 @@ class SimulatedCluster {
   RequestContext MakeMutationContext();
   void AcceptLossOfDestroyedDisks(const ClusterStatus& status);
   Result<void> CheckSettled(const ClusterStatus& status);
+  Result<void> ScrubGroup(const ClusterMap& map, const GroupInfo& group);
   Result<void> CheckGroupsAreActive(const ClusterMap& map);
   void ObserveHeartbeat(const InterceptedCall& call);
   void ObserveWrite(const InterceptedCall& call);

@@ -117,8 +117,9 @@ void MetadataHost::StartComponents() {
   components_.reset(new Components{{executor(), log_state_}, {executor(), image_}});
   components_->log.options().delay = context().scheduler.random().DrawDuration(100us, 10ms);
   components_->log.options().loss_probability = log_loss_probability_;
-  components_->service.emplace(executor(), transport(), components_->log, components_->store,
-                               MetadataOptions{.addresses = context().metadata_addresses, .index = index_});
+  MetadataOptions options{.addresses = context().metadata_addresses, .index = index_};
+  options.expiry_interval = context().expiry_interval.value_or(options.expiry_interval);
+  components_->service.emplace(executor(), transport(), components_->log, components_->store, options);
   FAIRFS_CHECK(components_->service->Start());
 }
 

@@ -21,6 +21,7 @@ struct SimulationContext {
   double max_clock_drift = 0;  // Each process's clock rate is within this fraction of true time.
   std::optional<MigrationOptions> migration;  // Without it, storage servers run no worker.
   std::optional<Duration> scrub_period;
+  std::optional<Duration> expiry_interval;  // See MetadataOptions.
 };
 
 // The methods must not be called from a task of the host's own process. Each has no effect if the host is

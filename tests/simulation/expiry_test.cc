@@ -1,0 +1,272 @@
+// The expiry of eviction records, and each request that such a record had fenced. See journal/expiry.md.
+#include <gtest/gtest-spi.h>
+
+#include "metadata/schema.h"
+#include "protocol/eviction_messages.h"
+#include "replication/peer_messages.h"
+#include "simulation/migrated_file_fixture.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kExpiryInterval = 2s;
+constexpr size_t kSegmentCount = 2;
+constexpr uint64_t kUnitCount = 12;  // Of the second segment, which is on 6 groups.
+
+class ExpiryTest : public MigratedFileFixture {
+ protected:
+  void SetUp() override {
+    expiry_interval_ = kExpiryInterval;
+    StartCluster();
+    // The first write chooses the stripe unit.
+    const File file = Open(AddUser());
+    ASSERT_OK(Write(file, kMiB, data_.substr(kMiB, kMinStripeUnit)));
+    ASSERT_OK(Write(file, 0, data_));
+    Close(file);
+    ASSERT_GE(CountObjects(), 2 * (kSegmentCount + 2));
+  }
+
+  // Of all members.
+  size_t CountObjects() {
+    const ClusterMap map = cluster_->WaitUntilSettled().value().map;
+    size_t object_count = 0;
+    for (const GroupInfo& group : map.groups) {
+      for (const GroupMember& member : group.members)
+        object_count += cluster_->ListObjects(map, group, member.disk).value().size();
+    }
+    return object_count;
+  }
+
+  void MigrateAndExpire() {
+    Migrate();
+    RunFor(3 * kExpiryInterval);
+    ASSERT_EQ(CountObjects(), 2 * kSegmentCount);
+  }
+
+  // Writes 100 bytes to each stripe unit of the second segment.
+  void OverwriteUnits(const File& file, uint64_t seed) {
+    for (uint64_t offset = kMiB; offset < data_.size(); offset += kMinStripeUnit) {
+      ASSERT_OK(Write(file, offset, MakeData(100, seed)));
+      data_.replace(offset, 100, MakeData(100, seed));
+    }
+  }
+
+  // With the digests and the data ends that `fairfs metadata backup` adds.
+  MemoryStoreImage BackUp() {
+    constexpr uint64_t kBackupId = 1;
+    RunFor(6s);  // Flushes the store.
+    MemoryStoreImage backup = cluster_->FindLeader()->image();
+    const FileId file = ListSegments("file").value().capability.file;
+    std::string& value = backup.at(MakeKey(Table::kInode, file));
+    Inode inode = Decode<Inode>(value).value();
+    inode.backup_id = kBackupId;
+    inode.backup_digest = 0;
+    const ClusterMap map = cluster_->WaitUntilSettled().value().map;
+    for (const GroupInfo& group : map.groups) {
+      const auto objects = cluster_->ListObjects(map, group, group.members.front().disk);
+      for (const ObjectSummary& summary : objects.value()) {
+        *inode.backup_digest += summary.digest;
+        backup[MakeKey(Table::kBackupObject, file, kBackupId, summary.object.segment, group.id)] =
+            Encode(BackupObjectRecord{summary.data_end, summary.digest});
+      }
+    }
+    value = Encode(inode);
+    return backup;
+  }
+
+  WallTime GetModificationTime() {
+    const File file = Open(AddUser(), /*is_writable=*/false);
+    return Wait<FileAttributes>([&](auto done) { file->Stat({}, std::move(done)); })
+        .value()
+        .modification_time;
+  }
+
+  void RestoreAndExpectContents(const MemoryStoreImage& backup) {
+    users_.clear();
+    ASSERT_OK(cluster_->RestoreMetadata(backup));
+    ASSERT_OK(cluster_->WaitUntilSettled());
+    const File file = Open(AddUser(), /*is_writable=*/false);
+    ExpectContents(file, data_);
+    RunFor(3min);  // Unadopted chunks are collected.
+    ExpectContents(file, data_);
+  }
+
+  std::string data_ = MakeData(kMiB + kUnitCount * kMinStripeUnit, 1);
+};
+
+TEST_F(ExpiryTest, OneObjectRemainsForEachBaseAndTheFloorStopsRising) {
+  MigrateAndExpire();
+  ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+  const ClusterMap map = cluster_->GetStatus().value().map;
+  RunFor(5 * kExpiryInterval);
+  const ClusterMap later_map = cluster_->GetStatus().value().map;
+  for (const GroupInfo& group : map.groups) EXPECT_EQ(later_map.FindGroup(group.id)->epoch, group.epoch);
+
+  for (StorageHost& host : cluster_->storage_hosts()) host.CutPower();
+  for (StorageHost& host : cluster_->storage_hosts()) host.Start();
+  EXPECT_EQ(CountObjects(), 2 * kSegmentCount);
+}
+
+TEST_F(ExpiryTest, OldLayoutReadsNoHoleFromAnAbsentOrRecreatedObject) {
+  const File first_reader = Open(AddUser(), /*is_writable=*/false);
+  const File second_reader = Open(AddUser(), /*is_writable=*/false);
+  const File writer = Open(AddUser());
+  for (const File& reader : {first_reader, second_reader}) ExpectContents(reader, data_);
+  MigrateAndExpire();
+  // The object that keeps its record, and would refuse the layout, has the last unit.
+  EXPECT_TRUE(Read(first_reader, kMiB, 1000).value() == data_.substr(kMiB, 1000));
+  OverwriteUnits(writer, 2);
+  EXPECT_TRUE(Read(second_reader, kMiB, 1000).value() == data_.substr(kMiB, 1000));
+  ExpectContents(second_reader, data_);
+}
+
+TEST_F(ExpiryTest, OldLayoutDoesNotWriteIntoARetiredRange) {
+  const File writer = Open(AddUser());
+  OverwriteUnits(writer, 2);
+  MigrateAndExpire();
+  const std::string data = "new";
+  const WriteExtent extent{kMiB, data};
+  EXPECT_ERROR(Wait<void>([&](auto done) {
+                 writer->WriteBack({&extent, 1}, WriteCondition(), {}, std::move(done));
+               }),
+               ErrorCode::kAlreadyExists);
+  OverwriteUnits(writer, 3);
+  ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+}
+
+TEST_F(ExpiryTest, OverwritesOfStoredDataNeedNoLeaderAfterTheFloorHasRisen) {
+  const std::string other_data = data_;
+  const File other = Open(AddUser(), /*is_writable=*/true, "other");
+  ASSERT_OK(Write(other, kMiB, "first"));
+  ASSERT_OK(Write(other, 0, other_data));
+  Migrate();
+  RunFor(3 * kExpiryInterval);
+  for (MetadataHost& host : cluster_->metadata_hosts()) host.Kill();
+  EXPECT_OK(Write(other, 0, other_data, /*timeout=*/3s));
+  EXPECT_TRUE(Read(other, 0, other_data.size(), /*timeout=*/3s).value() == other_data);
+}
+
+TEST_F(ExpiryTest, OpenFileKeepsItsSize) {
+  const File writer = Open(AddUser());
+  const std::string tail = MakeData(3 * kMinStripeUnit + 7, 2);
+  ASSERT_OK(Write(writer, data_.size(), tail));
+  MigrateAndExpire();
+  EXPECT_EQ(GetSize(Open(AddUser(), /*is_writable=*/false)), data_.size() + tail.size());
+}
+
+TEST_F(ExpiryTest, RetryOfAnExpiredWriteIsNotStoredAgain) {
+  const File late_writer = Open(AddUser());
+  const std::string late_host = fmt::format("user{}", users_.size() - 1);
+  bool is_reply_lost = true;
+  bool is_request_lost = false;
+  cluster_->network().AddDeliveryFilter([&](const Envelope& envelope, Delivery& delivery) {
+    if (envelope.type != WriteRequest::kType) return;
+    delivery.is_dropped |= envelope.is_reply ? is_reply_lost && envelope.destination == late_host
+                                             : is_request_lost && envelope.source == late_host;
+  });
+  const std::string old_data = "old";
+  EXPECT_OK(Wait<void>([&](auto done) {
+    late_writer->Write(kMiB, old_data, {}, std::move(done));
+    RunFor(100ms);
+    is_request_lost = true;
+    OverwriteUnits(Open(AddUser()), 2);
+    MigrateAndExpire();
+    is_reply_lost = is_request_lost = false;
+  }));
+  ExpectContents(late_writer, data_);
+}
+
+TEST_F(ExpiryTest, DelayedWriteOfAnOldCacheDoesNotReplaceExpiredData) {
+  const File file = Open(AddUser());
+  const std::string late_host = fmt::format("user{}", users_.size() - 1);
+  bool is_cache_current = true;
+  cluster_->network().AddDeliveryFilter([&](const Envelope& envelope, Delivery& delivery) {
+    delivery.is_dropped |=
+        is_cache_current && envelope.type == WriteRequest::kType && envelope.source == late_host;
+  });
+  const std::string old_data = "old";
+  const WriteExtent extent{kMiB, old_data};
+  EXPECT_ERROR(
+      Wait<void>([&](auto done) {
+        file->WriteBack({&extent, 1}, WriteCondition{[&] { return is_cache_current; }}, {}, std::move(done));
+        RunFor(100ms);
+        OverwriteUnits(Open(AddUser()), 2);
+        MigrateAndExpire();
+        is_cache_current = false;
+      }),
+      ErrorCode::kAlreadyExists);
+  ExpectContents(file, data_);
+}
+
+TEST_F(ExpiryTest, OldImageOfOneServerBringsNoExtentBack) {
+  RunFor(1s);
+  std::vector<MemoryImage> old_images;
+  for (StorageHost& host : cluster_->storage_hosts()) old_images.push_back(host.disks().back().image());
+  OverwriteUnits(Open(AddUser()), 2);
+  MigrateAndExpire();
+  for (size_t index = 0; index < old_images.size(); ++index) {
+    for (StorageHost& host : cluster_->storage_hosts()) host.CutPower();
+    cluster_->storage_hosts()[index].disks().back().ReplaceImage(old_images[index]);
+    for (StorageHost& host : cluster_->storage_hosts()) host.Start();
+    EXPECT_EQ(CountObjects(), 2 * kSegmentCount);
+    ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+  }
+}
+
+TEST_F(ExpiryTest, InterruptedExpiryIsRepeated) {
+  for (const MessageType type : {ExpireEvictionsRequest::kType, ReplicateExpiryRequest::kType}) {
+    OverwriteUnits(Open(AddUser()), type);
+    dropped_type_ = type;
+    Migrate();
+    RunFor(3 * kExpiryInterval);
+    EXPECT_GT(CountObjects(), 2 * kSegmentCount);
+    for (SimulatedHost* host : cluster_->hosts()) host->CutPower();
+    dropped_type_.reset();
+    for (SimulatedHost* host : cluster_->hosts()) host->Start();
+    RunFor(10 * kExpiryInterval);
+    EXPECT_EQ(CountObjects(), 2 * kSegmentCount);
+    ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+  }
+}
+
+TEST_F(ExpiryTest, BackupsFromBeforeAndAfterTheExpiryGiveTheDataBack) {
+  const MemoryStoreImage early_backup = BackUp();
+  MigrateAndExpire();
+  const MemoryStoreImage late_backup = BackUp();
+  const WallTime modification_time = GetModificationTime();
+  for (const MemoryStoreImage* backup : {&late_backup, &early_backup}) {
+    RestoreAndExpectContents(*backup);
+    EXPECT_EQ(GetModificationTime(), modification_time);
+  }
+  OverwriteUnits(Open(AddUser()), 2);
+  RestoreAndExpectContents(early_backup);
+}
+
+TEST_F(ExpiryTest, FileThatWasDeletedAfterTheBackupGivesAnError) {
+  MigrateAndExpire();
+  const MemoryStoreImage backup = BackUp();
+  ASSERT_OK(Wait<RemoveReply>([&](auto done) {
+    AddUser().core.CallMetadata(RemoveRequest{.path = {.path = "file"}}, {}, std::move(done));
+  }));
+  RunFor(10s);
+  users_.clear();
+  ASSERT_OK(cluster_->RestoreMetadata(backup));
+  ASSERT_OK(cluster_->WaitUntilSettled());
+  EXPECT_ERROR(Read(Open(AddUser(), /*is_writable=*/false), kMiB, 1000), ErrorCode::kCorrupt);
+}
+
+// OTHER360, expected to fail.
+TEST_F(ExpiryTest, KnownIssueTruncatedObjectsNeverExpire) {
+  const File file = Open(AddUser());
+  Truncate(file, kMiB + 1);
+  ASSERT_OK(Write(file, 0, data_));
+  Close(file);
+  Migrate();
+  RunFor(3 * kExpiryInterval);
+  ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+  const size_t object_count = CountObjects();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(object_count, 2 * kSegmentCount), "object_count");
+}
+
+}  // namespace
+}  // namespace fairfs
