@@ -23,6 +23,7 @@ enum class LossRule : uint8_t {
   kLossFencesLayouts,
   kPossibleLossIsAnError,
   kPossibleLossIsNotMigrated,
+  kLossFencesWorkerReads,
   kLossAbortsAttempts,
   kCommitNeedsItsGroups,
   kLossPreventsRetirement,
@@ -58,6 +59,8 @@ class RetirementRun {
   }
 
   uint64_t survived_read_count() const { return survived_read_count_; }
+  // The bases that have replaced one whose group may have lost writes.
+  uint64_t repaired_base_count() const { return repaired_base_count_; }
 
  private:
   struct Layout {
@@ -71,10 +74,15 @@ class RetirementRun {
     BaseId evicted_base;
   };
 
+  enum class Step : uint8_t { kLog, kRead, kCommit, kEvict, kRetire };
+
   struct Attempt {
-    BaseRecord base;
+    Layout layout;  // Of the worker's claim.
     uint64_t version = 0;
-    uint32_t step = 0;  // The commit, one eviction for each group, and the retirement.
+    std::array<bool, kUnitCount> has_data{};
+    Step step = Step::kLog;
+    BaseRecord base;
+    GroupId next_group;  // To evict.
     uint64_t retired_end = kRange.end;
   };
 
@@ -137,39 +145,77 @@ class RetirementRun {
                                expected_[unit]);
   }
 
-  void BeginAttempt() {
-    Values values{};
+  // The worker, not the leader, checks for lost writes, because only it knows which units the objects store.
+  void ListData() {
+    Attempt attempt{leader_, last_version_};
     for (uint32_t unit = 0; unit < kUnitCount; ++unit) {
       const Group& group = groups_[GetGroup(unit).value];
-      const auto may_lack_writes = [&](const BaseRecord& base) {
-        return MayHaveLostWrites(base, GetGroup(unit), kRange.end - 1, group.lost_version);
-      };
-      if (group.is_down || (std::ranges::any_of(leader_.bases.bases, may_lack_writes) &&
-                            HasRule(LossRule::kPossibleLossIsNotMigrated)))
+      const bool is_inherited = stored_[unit] == 0 && GetBaseValue(leader_, unit) != 0;
+      if (group.is_down ||
+          (is_inherited && HasRule(LossRule::kPossibleLossIsNotMigrated) &&
+           MayHaveLostWrites(leader_.bases.bases[0], GetGroup(unit), GetOffset(unit), group.lost_version))) {
         return;
-      values[unit] = stored_[unit] != 0 ? stored_[unit] : GetBaseValue(leader_, unit);
+      }
+      attempt.has_data[unit] = is_inherited || stored_[unit] != 0;
     }
-    const BaseId id{base_values_.size() + 1};
-    base_values_[id] = values;
-    attempt_ = {{.id = id, .range = kRange, .data_ranges = {kRange}, .map_version = leader_.map_version},
-                last_version_};
+    attempt_ = attempt;
+  }
+
+  // Returns false if a group is down or refuses the worker's layout.
+  bool ReadData() {
+    Values& values = base_values_.at(attempt_->base.id);
+    for (uint32_t unit = 0; unit < kUnitCount; ++unit) {
+      if (!attempt_->has_data[unit]) continue;
+      if (groups_[GetGroup(unit).value].is_down ||
+          (stored_[unit] == 0 && HasRule(LossRule::kLossFencesWorkerReads) &&
+           IsRefused(attempt_->layout, unit, /*checks_base=*/true))) {
+        return false;
+      }
+      values[unit] = stored_[unit] != 0 ? stored_[unit] : GetBaseValue(attempt_->layout, unit);
+    }
+    return true;
+  }
+
+  void CommitAttempt() {
+    const auto is_doubtful = [&](uint32_t unit) {
+      return MayHaveLostWrites(leader_.bases.bases[0], GetGroup(unit), GetOffset(unit),
+                               groups_[GetGroup(unit).value].lost_version);
+    };
+    if (!leader_.bases.bases.empty() && (is_doubtful(kUnitCount - 1) || is_doubtful(kUnitCount - 2)))
+      ++repaired_base_count_;
+    FAIRFS_CHECK(CommitBase(leader_.bases, attempt_->base));
   }
 
   void AdvanceMigration() {
-    if (!attempt_) return random_.DrawChance(0.2) ? BeginAttempt() : void();
-    const bool has_loss = HasLossSince(attempt_->base.map_version);
-    if (attempt_->step == 0) {
-      if (has_loss && HasRule(LossRule::kLossAbortsAttempts)) return attempt_.reset();
-      if (std::ranges::any_of(groups_, &Group::is_down) && HasRule(LossRule::kCommitNeedsItsGroups)) return;
-      FAIRFS_CHECK(CommitBase(leader_.bases, attempt_->base));
-    } else if (attempt_->step <= kGroupCount) {
-      if (!Evict(GroupId{attempt_->step - 1})) return;
-    } else {
-      if (!has_loss || !HasRule(LossRule::kLossPreventsRetirement))
-        leader_.bases.bases[0].retired_end = attempt_->retired_end;
-      return attempt_.reset();
+    if (!attempt_) return random_.DrawChance(0.3) ? ListData() : void();
+    Attempt& attempt = *attempt_;
+    const bool has_loss = HasLossSince(attempt.base.map_version);
+    switch (attempt.step) {
+      case Step::kLog:
+        attempt.base = {.id = BaseId{base_values_.size() + 1},
+                        .range = kRange,
+                        .data_ranges = {kRange},
+                        .map_version = leader_.map_version};
+        base_values_[attempt.base.id] = {};
+        attempt.step = Step::kRead;
+        return;
+      case Step::kRead:
+        attempt.step = Step::kCommit;
+        return ReadData() ? void() : attempt_.reset();
+      case Step::kCommit:
+        if (has_loss && HasRule(LossRule::kLossAbortsAttempts)) return attempt_.reset();
+        if (std::ranges::any_of(groups_, &Group::is_down) && HasRule(LossRule::kCommitNeedsItsGroups)) return;
+        attempt.step = Step::kEvict;
+        return CommitAttempt();
+      case Step::kEvict:
+        if (Evict(attempt.next_group) && ++attempt.next_group.value == kGroupCount)
+          attempt.step = Step::kRetire;
+        return;
+      case Step::kRetire:
+        if (!has_loss || !HasRule(LossRule::kLossPreventsRetirement))
+          leader_.bases.bases[0].retired_end = attempt.retired_end;
+        return attempt_.reset();
     }
-    ++attempt_->step;
   }
 
   bool Evict(GroupId id) {
@@ -211,6 +257,7 @@ class RetirementRun {
   std::array<bool, kUnitCount> may_fail_{};
   uint64_t last_version_ = 0;
   uint64_t survived_read_count_ = 0;
+  uint64_t repaired_base_count_ = 0;
   std::optional<std::string> violation_;
 };
 
@@ -218,13 +265,16 @@ constexpr uint64_t kSeedCount = 20000;
 
 TEST(RetirementModelTest, RetiredDataSurvivesItsGroupAndLostWritesGiveErrors) {
   uint64_t survived_read_count = 0;
+  uint64_t repaired_base_count = 0;
   for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     RetirementRun run(seed, LossRule::kNone);
     const std::optional<std::string> violation = run.Run();
     ASSERT_FALSE(violation) << "seed " << seed << ": " << *violation;
     survived_read_count += run.survived_read_count();
+    repaired_base_count += run.repaired_base_count();
   }
   EXPECT_GT(survived_read_count, kSeedCount);
+  EXPECT_GT(repaired_base_count, kSeedCount / 2);
 }
 
 TEST(RetirementModelTest, EachOmittedRuleBreaksAnInvariant) {

@@ -4,7 +4,10 @@
 
 #include <algorithm>
 
+#include "protocol/eviction_messages.h"
 #include "protocol/extent_messages.h"
+#include "protocol/migration_messages.h"
+#include "protocol/upload_messages.h"
 #include "replication/peer_messages.h"
 
 namespace fairfs {
@@ -25,6 +28,13 @@ constexpr std::array kCriticalTypes = {
     LeaseRequest::kType,           ListExtentsRequest::kType, FetchRequest::kType,
     ListRequestsRequest::kType,    HeartbeatRequest::kType,   GetClusterMapRequest::kType,
     TruncateRequest::kType,        GetSegmentsRequest::kType, CloseRequest::kType};
+constexpr std::array kMigrationTypes = {
+    ClaimSegmentRequest::kType,      SnapshotObjectRequest::kType, BeginAttemptRequest::kType,
+    CreateChunkRequest::kType,       UploadGrantRequest::kType,    WriteChunkRequest::kType,
+    SealChunkRequest::kType,         CommitAttemptRequest::kType,  EvictExtentsRequest::kType,
+    ReplicateEvictionRequest::kType, RenewClaimRequest::kType,     ReleaseClaimRequest::kType,
+    ReadChunkRequest::kType,         DeleteChunksRequest::kType,   ExpireEvictionsRequest::kType,
+    ReplicateExpiryRequest::kType};
 
 template <typename Host>
 Host* FindHost(std::deque<Host>& hosts, const SimulatedHost& target) {
@@ -124,10 +134,15 @@ void FaultSchedule::RunUntil(const std::function<bool()>& condition, Duration ti
   scheduler.RunUntil(condition, deadline - scheduler.GetTime());
 }
 
+MessageType FaultSchedule::DrawCriticalType() {
+  return targets_migration_ && random_.DrawChance(0.6) ? DrawElement(kMigrationTypes)
+                                                       : DrawElement(kCriticalTypes);
+}
+
 SimulatedHost& FaultSchedule::WaitForTarget() {
   observed_message_.reset();
   if (random_.DrawChance(0.7)) {
-    awaited_type_ = DrawElement(kCriticalTypes);
+    awaited_type_ = DrawCriticalType();
     is_reply_awaited_ = random_.DrawChance(0.5);
     RunUntil([&] { return observed_message_.has_value(); }, 600ms);
     awaited_type_.reset();
@@ -172,7 +187,7 @@ void FaultSchedule::BeginFault(FaultKind kind, SimulatedHost& target) {
                                    0.3 * random_.DrawFraction()});
       return ScheduleEnd(duration, [this] { cluster_.network().SetNoise({}); });
     case kLostMessageType: {
-      const auto entry = lost_types_.emplace(DrawElement(kCriticalTypes), random_.DrawChance(0.5));
+      const auto entry = lost_types_.emplace(DrawCriticalType(), random_.DrawChance(0.5));
       spdlog::info("dropping {} of type {}", entry->second ? "replies" : "requests", entry->first);
       return ScheduleEnd(duration, [this, entry] { lost_types_.erase(entry); });
     }

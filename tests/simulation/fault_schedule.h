@@ -48,6 +48,8 @@ class FaultSchedule {
 
   // Disables all other kinds.
   void RestrictTo(FaultKind kind);
+  // Aims most faults at the steps of a migration.
+  void TargetMigration() { targets_migration_ = true; }
 
   // Injects overlapping faults, possibly during the recovery from a lost copy, and ends them all.
   Result<void> RunRound();
@@ -65,6 +67,7 @@ class FaultSchedule {
   void RunUntil(const std::function<bool()>& condition, Duration timeout);
   // Waits for a message of a random type, and returns one of its ends, or else a random host.
   SimulatedHost& WaitForTarget();
+  MessageType DrawCriticalType();
   void BeginFault(FaultKind kind, SimulatedHost& target);
   void IsolateHost(SimulatedHost& target, Duration duration);
   void BlockLinks(SimulatedHost& target, const std::vector<SimulatedHost*>& peers, Duration duration);
@@ -101,6 +104,7 @@ class FaultSchedule {
   std::multimap<TimePoint, Task> ends_;
   std::optional<MessageType> awaited_type_;
   bool is_reply_awaited_ = false;
+  bool targets_migration_ = false;
   std::optional<ObservedMessage> observed_message_;
   std::multiset<std::pair<MessageType, bool>> lost_types_;     // With Envelope::is_reply.
   std::map<std::string, std::vector<MemoryImage>> old_disks_;  // By host name.

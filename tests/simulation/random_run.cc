@@ -142,6 +142,7 @@ RunReport RunSimulation(uint64_t seed, const RunOptions& run) {
   const auto migration = has_migration ? std::make_unique<MigrationLoad>(*cluster, mix.file_count) : nullptr;
   FaultSchedule faults(*cluster);
   if (only_fault) faults.RestrictTo(*only_fault);
+  if (has_migration) faults.TargetMigration();
   Duration max_healthy_latency{};
   const Result<void> result =
       RunPhases(*cluster, mix, generator, faults, migration.get(), max_healthy_latency);
