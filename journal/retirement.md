@@ -29,16 +29,17 @@ Until then `find --damaged` lists the file. Bytes outside all bases are never re
 
 | Rule | Without it | Seed |
 | --- | --- | --- |
-| Every write names its base | A stale writer fills a retired range | 2 |
+| Every write names its base | A stale writer fills a retired range | 22 |
 | A writer reopens the base | The same | 1 |
-| An eviction reports the remaining data | A write after the snapshot is taken for absent | 4 |
-| A reopening excludes unavailable groups | A write to another group makes the lost one's units unreadable | 20 |
-| A loss fences older layouts | The empty group has no eviction record, so a stale reader sees a hole | 4 |
-| A possibly lost write is an error | The base's old bytes return | 3 |
-| Such a base is not migrated again | The worker copies the old bytes into a new base | 3 |
+| An eviction reports the remaining data | A write after the snapshot is taken for absent | 1 |
+| A reopening excludes unavailable groups | A write to another group makes the lost one's units unreadable | 32 |
+| A loss fences older layouts | The empty group has no eviction record, so a stale reader sees a hole | 3 |
+| A possibly lost write is an error | The base's old bytes return | 2 |
+| The worker inherits no unit that may have lost a write | It copies the old bytes into a new base | 4 |
+| A loss fences the worker's reads | The same, after a loss between its listing and the logged attempt | 1,088 |
 | A loss aborts attempts | The same | 215 |
-| **A commit needs its groups** | It replaces a retired base by one that can never be retired | 61 |
-| A loss prevents the retirement | The empty object reports no remaining data | 22 |
+| **A commit needs its groups** | It replaces a retired base by one that can never be retired | 377 |
+| A loss prevents the retirement | The empty object reports no remaining data | 46 |
 
 The model's leader knows of a failure at once. The real one needs about a second, in which a reopening or a commit can still expose the lost group's units. They then give `EIO`.
 
