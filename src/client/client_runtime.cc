@@ -38,7 +38,7 @@ ClientThread::ClientThread(std::unique_ptr<EventLoop> loop, const TransportOptio
                            const ClientCoreOptions& options)
     : process_id_(getpid()),
       loop_(std::move(loop)),
-      transport_(CreateClientTransport(*loop_, transport_options, [this] { current_thread = this; })),
+      transport_(CreateParallelTransport(*loop_, transport_options, [this] { current_thread = this; })),
       core_(*loop_, *transport_, options) {
   // The new thread inherits this mask, so that the application's signal handlers never run on it.
   sigset_t all_signals;

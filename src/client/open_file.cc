@@ -12,7 +12,10 @@ namespace {
 constexpr size_t kMinParallelHandleCount = 8;
 
 // A layout that is allocated early cannot avoid a disk that fails before it is written.
-constexpr uint64_t kMaxLayoutPrefetchDistance = 32 * kMiB;
+// So the distance is this, or what a faster writer covers in the time of a few commits of the metadata log.
+constexpr uint64_t kLayoutPrefetchDistance = 32 * kMiB;
+constexpr Duration kLayoutPrefetchTime = 50ms;
+constexpr uint64_t kMaxPrefetchedSegmentCount = 2;
 
 constexpr size_t kMaxExtentCount = 1 << 20;
 
@@ -582,8 +585,14 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
   void PrefetchLayouts(uint64_t offset, uint64_t stride, uint64_t write_size) {
     if (stride == 0) return;
     LayoutCache& layouts = *access_.file->layouts;
-    const uint64_t distance = std::max(
-        stride, std::min({offset, layouts.segment_size().GetFullLength() / 2, kMaxLayoutPrefetchDistance}));
+    const uint64_t segment_length = layouts.segment_size().GetFullLength();
+    uint64_t distance = std::min(segment_length / 2, kLayoutPrefetchDistance);
+    if (write_size != 0) {
+      const uint64_t advance =
+          write_rate_.PredictAdvance(offset, context_.executor.GetTime(), kLayoutPrefetchTime);
+      distance = std::clamp(advance, distance, kMaxPrefetchedSegmentCount * segment_length);
+    }
+    distance = std::max(stride, std::min(offset, distance));
     for (const uint64_t position : {offset + stride, offset + distance}) {
       const uint64_t index = GetSegmentIndex(position, layouts.segment_size());
       if (position >= GetMaxFileSize(*access_.file) || index <= prefetched_index_) continue;
@@ -609,6 +618,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
   std::deque<std::pair<uint64_t, Task>> barriers_;  // Each waits for the operations below its sequence.
   AccessPattern read_pattern_;
   AccessPattern write_pattern_;
+  OffsetRate write_rate_;
   uint64_t prefetched_index_ = 0;
 };
 

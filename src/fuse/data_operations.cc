@@ -497,9 +497,10 @@ void SendWrite(const SharedWrite& write, KernelFile& kernel, WritePosition posit
     const uint64_t size = written ? written->end - written->begin : 0;
     RecordWrite(write->request.mount(), write->handle);
     const int error_number = written ? 0 : ConvertToErrno(real_offset.error().code);
-    Task reply = [request = write->request, error_number, size] {
+    Task reply = [request = write->request, kernel, is_direct = !write->handle->uses_generic_io, error_number,
+                  size] {
       if (error_number != 0) return request.ReplyError(error_number == EEXIST ? EAGAIN : error_number);
-      fuse_reply_write(request.get(), size);
+      request.mount().channel.ReplyWrittenSize(request.get(), size, is_direct && kernel->IsUnbounded());
     };
     // The repetition of the write must not be ambiguous again.
     if (error_number == EEXIST) {

@@ -36,7 +36,8 @@ KernelChannel::KernelChannel(Executor& executor, const KernelAgent& agent, Inode
       reader_(std::min(ChooseMaxIoThreadCount(), kMaxReaderHelperCount)),
       reply_writer_(ChooseMaxIoThreadCount()) {}
 
-void KernelChannel::Attach(fuse_session* session, Interceptor interceptor) {
+void KernelChannel::Attach(fuse_session* session, ParallelTransport& transport, Interceptor interceptor) {
+  transport_ = &transport;
   session_ = session;
   interceptor_ = std::move(interceptor);
 }
@@ -128,6 +129,13 @@ void KernelChannel::ReplyData(fuse_req_t request, BufferList data, bool may_reor
   unordered_data_.reset();
 }
 
+void KernelChannel::ReplyWrittenSize(fuse_req_t request, size_t size, bool may_reorder) {
+  if (may_reorder && !gate_.IsClosed() && gate_.GetRunningCount() > 1)
+    reply_loop_ = transport_->SelectActiveIoLoop();
+  fuse_reply_write(request, size);
+  reply_loop_ = nullptr;
+}
+
 bool KernelChannel::HasOtherCallers() const {
   pollfd device{GetDevice(), POLLIN};
   return gate_.GetRunningCount() > 1 || !reply_writer_.IsIdle() || poll(&device, 1, 0) != 0;
@@ -147,8 +155,14 @@ ssize_t KernelChannel::WriteReply(iovec* parts, int part_count) {
   inode_locks_.RecordReply(
       header.unique, header.error,
       part_count < 2 ? "" : std::string_view(static_cast<const char*>(parts[1].iov_base), parts[1].iov_len));
-  if (!unordered_data_) return writev(GetDevice(), parts, part_count);
-  reply_writer_.StartReply(GetDevice(), header.unique, std::move(*unordered_data_));
+  if (reply_loop_ != nullptr) {
+    reply_writer_.StartWriteReply(*reply_loop_, GetDevice(), header.unique,
+                                  static_cast<const fuse_write_out*>(parts[1].iov_base)->size);
+  } else if (unordered_data_) {
+    reply_writer_.StartReply(GetDevice(), header.unique, std::move(*unordered_data_));
+  } else {
+    return writev(GetDevice(), parts, part_count);
+  }
   return header.len;
 }
 

@@ -13,6 +13,7 @@
 #include "fuse/reply_writer.h"
 #include "fuse/request_gate.h"
 #include "fuse/request_reader.h"
+#include "rpc/parallel_transport.h"
 
 namespace fairfs {
 
@@ -23,8 +24,8 @@ class KernelChannel {
 
   KernelChannel(Executor& executor, const KernelAgent& agent, InodeLockTracker& inode_locks);
 
-  // `session` must write its replies with WriteReply.
-  void Attach(fuse_session* session, Interceptor interceptor);
+  // `session` must write its replies with WriteReply. `transport` must outlive this object.
+  void Attach(fuse_session* session, ParallelTransport& transport, Interceptor interceptor);
   // For a connection that an earlier process has initialized with `init_request`.
   void Resume(const std::string& init_request, const std::vector<std::string>& held_requests);
   int GetDevice() const { return fuse_session_fd(session_); }
@@ -45,6 +46,9 @@ class KernelChannel {
   // With `may_reorder`, another thread may write the reply, so that later replies and notifications precede
   // it. That suits only a direct read whose buffer is not a cached page of this mount.
   void ReplyData(fuse_req_t request, BufferList data, bool may_reorder);
+  // With `may_reorder`, a busy mount leaves the reply, and so the wake-up of the caller, to an I/O thread.
+  // That suits only a direct write whose reply no ReplyTracker records.
+  void ReplyWrittenSize(fuse_req_t request, size_t size, bool may_reorder);
   ssize_t WriteReply(iovec* parts, int part_count);
   void SendRawReply(uint64_t unique, std::string_view body) const;
   // Replies ENOTCONN to the running and the held requests. The kernel refuses their later replies.
@@ -69,6 +73,7 @@ class KernelChannel {
   const KernelAgent& agent_;
   InodeLockTracker& inode_locks_;
   fuse_session* session_ = nullptr;
+  ParallelTransport* transport_ = nullptr;
   Interceptor interceptor_;
   SelfTestFile self_test_file_;
   RequestGate gate_;
@@ -80,6 +85,7 @@ class KernelChannel {
   Buffer current_request_;
   ReplyWriter reply_writer_;
   std::optional<BufferList> unordered_data_;  // Of the reply that libfuse is about to write.
+  EventLoop* reply_loop_ = nullptr;           // Writes that reply, if it is a write's.
   std::string init_request_;
   bool is_resumed_ = false;
   bool is_initialized_ = false;  // libfuse has answered FUSE_INIT.

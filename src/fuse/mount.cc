@@ -207,12 +207,13 @@ Result<void> RunMount(MountOptions options, std::unique_ptr<SavedMount> saved, T
   FAIRFS_RETURN_IF_ERROR(config);
   Result<TransportOptions> transport_options = LoadClientTransportOptions(config->security);
   FAIRFS_RETURN_IF_ERROR(transport_options);
+  transport_options->polls_for_replies = true;
   transport_options->max_io_thread_count = ChooseMaxIoThreadCount();
   const Result<uint64_t> read_ahead_bytes = ChooseReadAheadBytes();
   FAIRFS_RETURN_IF_ERROR(read_ahead_bytes);
   const std::unique_ptr<EventLoop> loop = EventLoop::Create();
   FAIRFS_RETURN_IF_ERROR(StopOnTerminationSignal(*loop));
-  const std::unique_ptr<Transport> transport = loop->CreateTransport(*transport_options);
+  const std::unique_ptr<ParallelTransport> transport = CreateParallelTransport(*loop, *transport_options);
   ClientCore client(*loop, *transport,
                     {.metadata_addresses = config->ListMetadataAddresses(),
                      .timeout = kNoTimeout,
@@ -264,7 +265,8 @@ Result<void> RunMount(MountOptions options, std::unique_ptr<SavedMount> saved, T
     HandleCloseNotice(state, notice, std::move(done));
   });
   MountRestarter restarter(state, options);
-  state.channel.Attach(session, [&](std::string_view request) { return restarter.HandleRequest(request); });
+  state.channel.Attach(session, *transport,
+                       [&](std::string_view request) { return restarter.HandleRequest(request); });
   if (is_resumed) restarter.Resume(*std::exchange(saved, nullptr));
   bool is_serving = true;
   TimePoint request_time;

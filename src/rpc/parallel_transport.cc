@@ -16,15 +16,16 @@ namespace {
 // After this time the loop's own thread, which may be in a long turn or stopped, gets the results.
 constexpr Duration kMaxGuestWait = 200us;
 
-class ParallelTransport final : public Transport {
+class ThreadedTcpTransport final : public ParallelTransport {
  public:
-  ParallelTransport(Reactor& reactor, const TransportOptions& options, std::function<void()> on_thread_start)
+  ThreadedTcpTransport(Reactor& reactor, const TransportOptions& options,
+                       std::function<void()> on_guest_start)
       : loop_(reactor),
-        runs_guest_turns_(on_thread_start != nullptr),
-        threads_(reactor, options, std::move(on_thread_start)),
+        runs_guest_turns_(on_guest_start != nullptr),
+        threads_(reactor, options, std::move(on_guest_start)),
         local_(CreateTcpTransport(reactor, options)) {}
 
-  ~ParallelTransport() override { threads_.Stop(); }
+  ~ThreadedTcpTransport() override { threads_.Stop(); }
 
   void Call(const Address& address, Lane lane, Message request, Duration timeout,
             Callback<Message> done) override {
@@ -55,6 +56,11 @@ class ParallelTransport final : public Transport {
                                                       .hooks = std::move(hooks)});
     call.position = std::prev(calls_.end());
     if (queues.unstarted.Push(call)) thread->loop->PostFromAnyThread([this, &queues] { StartCalls(queues); });
+  }
+
+  EventLoop* SelectActiveIoLoop() override {
+    const auto threads = threads_.GetActiveThreads();
+    return threads.empty() ? nullptr : threads[selection_count_++ % threads.size()]->loop.get();
   }
 
   void Connect(const Address& address, Lane lane) override { local_->Connect(address, lane); }
@@ -171,19 +177,16 @@ class ParallelTransport final : public Transport {
   const std::unique_ptr<Transport> local_;
   std::list<RemoteCall> calls_;
   absl::node_hash_map<const IoThread*, CallQueues> queues_;
+  size_t selection_count_ = 0;
   Lifetime lifetime_;
 };
 
 }  // namespace
 
-std::unique_ptr<Transport> CreateParallelTransport(Reactor& reactor, const TransportOptions& options) {
-  return std::make_unique<ParallelTransport>(reactor, options, /*on_thread_start=*/nullptr);
-}
-
-std::unique_ptr<Transport> CreateClientTransport(EventLoop& loop, const TransportOptions& options,
-                                                 std::function<void()> on_thread_start) {
-  return std::make_unique<ParallelTransport>(static_cast<Reactor&>(loop), options,
-                                             std::move(on_thread_start));
+std::unique_ptr<ParallelTransport> CreateParallelTransport(EventLoop& loop, const TransportOptions& options,
+                                                           std::function<void()> on_guest_start) {
+  return std::make_unique<ThreadedTcpTransport>(static_cast<Reactor&>(loop), options,
+                                                std::move(on_guest_start));
 }
 
 }  // namespace fairfs

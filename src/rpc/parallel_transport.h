@@ -5,13 +5,18 @@
 
 namespace fairfs {
 
-// Each I/O thread has its own outgoing connections, and runs the hooks of its calls. Callbacks and request
-// handlers run on `reactor`.
-std::unique_ptr<Transport> CreateParallelTransport(Reactor& reactor, const TransportOptions& options);
+// Each I/O thread has its own outgoing connections, and runs the hooks of its calls.
+class ParallelTransport : public Transport {
+ public:
+  // Returns the loop of each I/O thread that now takes bulk calls, in turn, or null if there is none. Such a
+  // thread is seldom asleep, so a task for it costs no wake-up.
+  virtual EventLoop* SelectActiveIoLoop() = 0;
+};
 
-// The same, but a thread that has received replies runs their callbacks itself, as a guest turn of `loop`,
-// and also sends the calls that they start. `on_thread_start` runs first on each I/O thread.
-std::unique_ptr<Transport> CreateClientTransport(EventLoop& loop, const TransportOptions& options,
-                                                 std::function<void()> on_thread_start);
+// Callbacks and request handlers run in turns of `loop`. With `on_guest_start`, an I/O thread that has
+// received replies runs that turn itself, as a guest, and also sends the calls that their callbacks start.
+// Each such thread runs `on_guest_start` first.
+std::unique_ptr<ParallelTransport> CreateParallelTransport(EventLoop& loop, const TransportOptions& options,
+                                                           std::function<void()> on_guest_start = nullptr);
 
 }  // namespace fairfs

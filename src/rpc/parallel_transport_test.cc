@@ -162,7 +162,7 @@ class GuestTurnTest : public testing::Test {
   const std::unique_ptr<Transport> server_ = server_loop_->CreateTransport({});
   std::jthread server_thread_;
   const std::unique_ptr<EventLoop> loop_ = EventLoop::Create();
-  const std::unique_ptr<Transport> client_ = CreateClientTransport(
+  const std::unique_ptr<Transport> client_ = CreateParallelTransport(
       *loop_, {.max_io_thread_count = 3, .min_io_thread_count = 3}, [] { is_io_thread = true; });
   Address address_;
 };
