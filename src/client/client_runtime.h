@@ -4,13 +4,12 @@
 #include <sys/types.h>
 
 #include <atomic>
-#include <condition_variable>
 #include <memory>
-#include <mutex>
 #include <thread>
 #include <vector>
 
 #include "client/client_core.h"
+#include "client/completion_event.h"
 #include "rpc/event_loop.h"
 
 namespace fairfs {
@@ -58,18 +57,15 @@ class ClientThread {
   template <typename T, typename Start>
   Result<T> Wait(Start start) {
     FAIRFS_RETURN_IF_ERROR(CheckMayBlock());
-    std::mutex mutex;
-    std::condition_variable completed;
+    CompletionEvent completed;
     std::optional<Result<T>> result;
     loop_->PostFromAnyThread([&] {
       start(Callback<T>([&](Result<T> value) {
-        const std::lock_guard lock(mutex);
         result.emplace(std::move(value));
-        completed.notify_one();
+        completed.Set();
       }));
     });
-    std::unique_lock lock(mutex);
-    completed.wait(lock, [&] { return result.has_value(); });
+    completed.Wait();
     return std::move(*result);
   }
 

@@ -313,10 +313,7 @@ class EpollEventLoop final : public Reactor {
     while (true) {
       const int count = PollEvents(epoll_, events, 0);
       if (count != 0 || has_remote_tasks_) return count;
-      const TimePoint yield_time = GetTime();
-      sched_yield();
-      const TimePoint now = GetTime();
-      poll_budget_.RecordYield(now - yield_time, now);
+      const TimePoint now = poll_budget_.YieldCore([this] { return GetTime(); });
       if (now >= end_time || !poll_budget_.AllowsPolling(now)) return 0;
     }
   }

@@ -1,6 +1,8 @@
 // Decides whether an idle event loop may busy-poll. See journal/client-data-path.md.
 #pragma once
 
+#include <sched.h>
+
 #include <algorithm>
 
 #include "common/units.h"
@@ -18,6 +20,16 @@ class PollBudget {
   static constexpr int kRefillDivisor = 16;
 
   bool AllowsPolling(TimePoint now) const { return now >= pause_end_time_; }
+
+  // Lets other threads of this core run. Returns the time afterwards.
+  template <typename Clock>
+  TimePoint YieldCore(Clock get_time) {
+    const TimePoint start_time = get_time();
+    sched_yield();
+    const TimePoint now = get_time();
+    RecordYield(now - start_time, now);
+    return now;
+  }
 
   // The yield has ended at `now`.
   void RecordYield(Duration duration, TimePoint now) {
