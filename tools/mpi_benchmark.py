@@ -46,6 +46,7 @@ ROWS = {
     **{f"{name}-{count}": Row(name, count) for count in (1, 8) for name in ("mpi-io", "pnetcdf", "hdf5")},
     "mpi-io-8-beside-stream": Row("mpi-io", 8, reader_count=0, is_beside_stream=True),
     "pieces": Row("pieces", writer_count=32, reader_count=32),
+    "files": Row("files", writer_count=32, reader_count=32),
     "rows": Row("rows", writer_count=8, reader_count=0),
     "rows-write-behind": Row("rows", reader_count=0, write_behind="64MiB"),
 }

@@ -1,9 +1,9 @@
 /* Writes or verifies a checkpoint and prints its MiB/s, from the open to the end of the close.
- * Usage: mpi_workload write|read mpi-io|pnetcdf|hdf5|rows|pieces PATH FIELD_COUNT AGGREGATOR_COUNT
+ * Usage: mpi_workload write|read mpi-io|pnetcdf|hdf5|rows|pieces|files PATH FIELD_COUNT AGGREGATOR_COUNT
  *
  * The first four use 3D fields, with the ranks on a 2D grid; `rows` uses independent MPI-IO. `pieces`
  * interleaves the ranks' pieces with pwrite, as IOR's hard test does, and a restart reads those of the
- * opposite rank. */
+ * opposite rank. `files` has a file for each rank and calls of 2 MiB, as IOR's easy test has. */
 #include <fcntl.h>
 #include <hdf5.h>
 #include <mpi.h>
@@ -23,6 +23,7 @@
   } while (0)
 
 enum { kDimensionCount = 3, kPieceSize = 47008, kValuesPerPiece = kPieceSize / sizeof(double) };
+enum { kFileCallSize = 2 << 20 };
 static const int kFieldShape[kDimensionCount] = {16, 384, 3072}; /* 144 MiB; a quarter of a row is 6 KiB. */
 
 typedef struct {
@@ -74,6 +75,21 @@ static void TransferPieces(const Workload* work) {
     const off_t offset = (off_t)(GetPosition(work, index) * sizeof(double));
     CHECK((work->is_write ? pwrite(descriptor, &work->values[index], kPieceSize, offset)
                           : pread(descriptor, &work->values[index], kPieceSize, offset)) == kPieceSize);
+  }
+  CHECK((!work->is_write || fsync(descriptor) == 0) && close(descriptor) == 0);
+}
+
+static void TransferOwnFile(const Workload* work) {
+  char path[4096];
+  snprintf(path, sizeof(path), "%s.%d", work->path, work->rank);
+  const int descriptor = open(path, work->is_write ? O_WRONLY | O_CREAT : O_RDONLY, 0644);
+  CHECK(descriptor >= 0);
+  const size_t size = work->field_count * work->value_count * sizeof(double);
+  for (size_t offset = 0; offset < size; offset += kFileCallSize) {
+    char* data = (char*)work->values + offset;
+    const size_t length = size - offset < kFileCallSize ? size - offset : kFileCallSize;
+    CHECK((work->is_write ? write(descriptor, data, length) : read(descriptor, data, length)) ==
+          (ssize_t)length);
   }
   CHECK((!work->is_write || fsync(descriptor) == 0) && close(descriptor) == 0);
 }
@@ -186,6 +202,8 @@ int main(int argument_count, char** arguments) {
   const double start_time = MPI_Wtime();
   if (work.is_pieces) {
     TransferPieces(&work);
+  } else if (strcmp(interface, "files") == 0) {
+    TransferOwnFile(&work);
   } else if (strcmp(interface, "pnetcdf") == 0) {
     TransferWithPnetcdf(&work);
   } else if (strcmp(interface, "hdf5") == 0) {
