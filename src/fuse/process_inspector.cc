@@ -1,5 +1,6 @@
 #include "fuse/process_inspector.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <fcntl.h>
 #include <linux/aio_abi.h>
 #include <linux/io_uring.h>
@@ -41,25 +42,25 @@ std::istringstream GetField(std::string_view status, std::string_view label) {
 }
 
 struct ThreadFile {
-  std::string path;
   FileDescriptor descriptor;
   uint64_t inode = 0;
   std::string contents;  // Its first page. Empty after a failure.
 };
 
-// For the files that a write needs. Opening one costs more than reading it, so the main thread keeps the last
-// few open. A descriptor fails once its thread has exited.
+// For the files that a write needs. Opening one costs more than reading it, so the main thread keeps enough
+// open for the ranks of a node. A descriptor fails once its thread has exited. The result lasts until the
+// next call.
 ThreadFile& ReadThreadFile(uint32_t thread_id, std::string_view name) {
-  constexpr size_t kKeptFileCount = 8;
-  thread_local std::vector<ThreadFile> files(syscall(SYS_gettid) == getpid() ? kKeptFileCount : 1);
+  constexpr size_t kKeptFileCount = 256;
+  thread_local const size_t max_file_count = syscall(SYS_gettid) == getpid() ? kKeptFileCount : 1;
+  thread_local absl::flat_hash_map<std::string, ThreadFile> files;
   const std::string path = fmt::format("/proc/{}/{}", thread_id, name);
-  const auto found = std::ranges::find(files.begin(), files.end() - 1, path, &ThreadFile::path);
-  std::rotate(files.begin(), found, found + 1);
-  ThreadFile& file = files.front();
-  std::array<char, 4096> block{};
-  ssize_t length = file.path == path ? pread(file.descriptor.get(), block.data(), block.size(), 0) : -1;
+  if (files.size() >= max_file_count && !files.contains(path)) files.clear();
+  ThreadFile& file = files[path];
+  std::array<char, 4096> block;
+  ssize_t length = file.descriptor ? pread(file.descriptor.get(), block.data(), block.size(), 0) : -1;
   if (length < 0) {
-    file = {path, FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC))};
+    file = {FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC))};
     if (struct stat status{}; fstat(file.descriptor.get(), &status) == 0) file.inode = status.st_ino;
     length = read(file.descriptor.get(), block.data(), block.size());
   }
@@ -155,13 +156,12 @@ Result<SystemCall> ReadSystemCall(uint32_t thread_id) {
   }
   if (text.starts_with("running"))
     return MakeError(ErrorCode::kWouldBlock, "thread {} is running", thread_id);
-  std::istringstream fields(text);
   SystemCall call;
-  fields >> call.number >> std::hex;
-  for (uint64_t& argument : call.arguments) fields >> argument;
+  char* field = text.data();
+  call.number = std::strtoll(field, &field, 10);
+  for (uint64_t& argument : call.arguments) argument = std::strtoull(field, &field, 16);
   // A worker of io_uring has no stack pointer, and shows the call during which it was started.
-  uint64_t stack_pointer = 0;
-  if (!(fields >> stack_pointer) || stack_pointer == 0)
+  if (std::strtoull(field, &field, 16) == 0)
     return MakeError(ErrorCode::kUnsupported, "the system call of thread {} is unreadable", thread_id);
   return call;
 }

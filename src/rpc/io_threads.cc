@@ -16,6 +16,9 @@ constexpr Duration kLoadInterval = 20ms;
 // begin to form. The gap between the thresholds keeps the count stable.
 constexpr double kHighLoad = 0.7;
 constexpr double kLowLoad = 0.5;
+// The same for I/O threads. Each polls while it is idle, so a further one costs a whole core.
+constexpr double kHighThreadLoad = 0.85;
+constexpr double kLowThreadLoad = 0.75;
 // A caller that waits for each of its large operations never keeps a thread busy, yet gains from parallel
 // sends. So above this load, the calls that start together use a thread for each kBurstBytesPerThread.
 constexpr double kMinBurstLoad = 0.25;
@@ -46,9 +49,9 @@ uint32_t ChooseMaxIoThreadCount() {
 
 uint32_t ChooseIoThreadCount(uint32_t thread_count, ThreadLoad load) {
   if (thread_count == 0) return load.home > kHighLoad ? 1 : 0;
-  if (load.io_threads > kHighLoad * thread_count) return thread_count + 1;
+  if (load.io_threads > kHighThreadLoad * thread_count) return thread_count + 1;
   if (load.home + load.io_threads < kLowLoad) return 0;
-  return std::clamp(static_cast<uint32_t>(std::ceil(load.io_threads / kLowLoad)), 1U, thread_count);
+  return std::clamp(static_cast<uint32_t>(std::ceil(load.io_threads / kLowThreadLoad)), 1U, thread_count);
 }
 
 IoThread::IoThread(std::unique_ptr<EventLoop> event_loop, const TransportOptions& options)

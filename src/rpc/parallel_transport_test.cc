@@ -257,7 +257,8 @@ TEST(IoThreadPolicyTest, CountSettlesForAnyAmountOfWork) {
     for (uint32_t count : {0, 12}) {
       for (int step = 0; step < 12; ++step) count = choose_count(count);
       EXPECT_EQ(choose_count(count), count) << work;
-      EXPECT_LE(work * 4 / 5, 0.7 * std::max(count, 1U)) << work;
+      EXPECT_LE(work * 4 / 5, 0.85 * std::max(count, 1U)) << work;
+      EXPECT_GE(work * 4 / 5, 0.75 * (count - 1.0)) << work;
       if (work < 0.5) {
         EXPECT_EQ(count, 0) << work;
       }
