@@ -88,6 +88,7 @@ the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each
 - [The client's data path](client.md)
 - [The event loop, the transport and disk access](transport.md)
 - [I/O threads for clients, mounts and servers](io-threads.md)
+- [The clients' data path on flash](client-data-path.md)
 - [The speed of put, get, fsck and repair](commands.md)
 - [The mount: parallel writers of one file](fuse.md)
 - [The kernel's size and pages, second design](kernel-size.md)

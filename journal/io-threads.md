@@ -29,7 +29,7 @@ A mount whose only thread does everything is limited to about 55 us for each 64 
 
 | Option | Result |
 | --- | --- |
-| Several threads that each run the whole client under one lock | Not built. It saves the hand-overs, but moves the state between caches, and completions would change threads |
+| Several threads that each run the whole client under one lock | Not built then; [later adopted](client-data-path.md) for the library. It saves the hand-overs, but moves the state between caches, and completions change threads |
 | Workers that only call `sendmsg` for the loop's connections | Not built. Reads need a second mechanism, and the loop keeps every `recvmsg` |
 | Each I/O thread has its own connections, and a call is handed over whole (kept) | One client, 32 blocking writers of 64 KiB, 10 servers: 1,945 MiB/s before, 3,522 after |
 | An incoming connection moves to an I/O thread and back, with its partial frames (kept) | A server cannot choose its connections, and must not pay a hand-over when idle |

@@ -1,4 +1,4 @@
-// Lets other threads run turns of an event loop while its own thread waits. See journal/io-threads.md.
+// Lets other threads run turns of an event loop while its own thread waits. See journal/client-data-path.md.
 #pragma once
 
 #include <atomic>

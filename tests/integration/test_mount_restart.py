@@ -171,6 +171,34 @@ def test_each_call_takes_effect_once_during_restarts(mounts: list[Path]) -> None
         (mounts[1] / name).unlink()
 
 
+def test_parallel_writers_get_each_reply_during_restarts(mounts: list[Path]) -> None:
+    """A busy mount leaves the replies to such writes to its I/O threads."""
+    writer_count, slot_count, piece_size = 16, 8, 128 << 10
+    has_ended = threading.Event()
+
+    def write_pieces(rank: int, descriptor: int) -> int:
+        count = 0
+        while count % slot_count != 0 or count == 0 or not has_ended.is_set():
+            offset = (count % slot_count * writer_count + rank) * piece_size
+            assert os.pwrite(descriptor, bytes([count // slot_count % 256]) * piece_size, offset) == piece_size
+            count += 1
+        return (count - 1) // slot_count % 256
+
+    with contextlib.ExitStack() as stack:
+        files = [stack.enter_context(open(mounts[0] / "pieces", "wb", 0)) for _ in range(writer_count)]
+        with ThreadPoolExecutor(writer_count) as pool:
+            results = [pool.submit(write_pieces, rank, file.fileno()) for rank, file in enumerate(files)]
+            try:
+                for _ in range(3):
+                    time.sleep(0.3)
+                    run_fairfs("remount", mounts[0].parent)
+            finally:
+                has_ended.set()
+    row = b"".join(bytes([result.result()]) * piece_size for result in results)
+    assert (mounts[1] / "pieces").read_bytes() == row * slot_count
+    (mounts[1] / "pieces").unlink()
+
+
 def test_mount_continues_if_a_write_does_not_end(cluster: Cluster, mounts: list[Path]) -> None:
     with open(mounts[0] / "f", "w+b", 0) as file, ThreadPoolExecutor() as pool:
         with pause_processes(*(cluster.get_pid(f"storage-{index}") for index in range(4))):

@@ -1,0 +1,87 @@
+# The clients' data path on flash
+
+## Problem
+
+`lab-burst` needs 127,000 writes of 64 KiB a second from four clients, and got 50,000. Thirty-two cores leave 252 us of CPU time for each write, on the client and both servers together.
+The plain relay takes 122 to 157 us of that on the EPYC machine, and fairfs took 490, of which the client had 125.
+
+Unless a table says otherwise, figures are single runs of 4 or 5 s of the checkpoint alone, on an otherwise idle 32-core AMD EPYC virtual machine (Linux 6.18, 512 KiB of L2 cache for each core).
+Its cores waited for the host for 0 to 49 s in a round of 50 s. That changed equal runs by a fifth or more, so only neighbours in one round are comparable. CPU time includes busy polling.
+
+## Roofline
+
+A client's work for one write, from `perf`, in us:
+
+| Step | One thread does all | With [I/O threads](io-threads.md) of a mount |
+| --- | --- | --- |
+| The program fills its buffer | 4 | 6 |
+| The read from `/dev/fuse`, and the reply with its wake-up | | 24 and 19 |
+| Checksum | 4 | 15, because another core wrote the bytes |
+| The kernel's copy into the socket | 16 | 16 |
+| The rest of TCP, with the receiver's half of loopback and the reply | 28 | 28 |
+| fairfs's logic and clock | 19 | 20 or more |
+
+So the kernel alone needs 44 us on this machine, and the aim of 40 us for a whole write is out of reach with TCP. A payload and its header exceed one segment of 64 KiB, so each write passes the stack twice.
+
+## Who runs a completion
+
+| Option | MiB/s | Client's CPU time for a write, us |
+| --- | --- | --- |
+| I/O threads post each result to the state's thread, which posts the next write back (before) | 2,846 | 136 |
+| *Guest turns*: an I/O thread takes the loop's lock, runs the completions, and sends their writes itself | 3,239 | 125 |
+| In a later round with no steal: two independent clients for each node, with no I/O threads | 4,538 | 96 |
+| Three such clients | 4,735 | 120 |
+| Guest turns on three threads | 4,522 | 127 |
+| **Guest turns on two threads** | 5,028 | 90 |
+
+Independent clients multiply sessions, connections and layout requests, and do nothing for one file handle, so they stay an option (`thread_count`). With guest turns the state has one owner at a time, as before, and only the thread changes.
+Waiting for the lock takes 2 to 4% of the threads' time. A guest never blocks: after 200 us it posts its results, so a loop that waits for that thread in `DetachPayloads` cannot deadlock.
+
+The mount has no guest turns. Its restart replaces the program from the loop's thread, and its requests arrive there anyway.
+
+## How many threads
+
+An idle I/O thread polls, so each costs a core. In two rounds, with [two partitions](flash-partitions.md) for each drive:
+
+| A thread is added above | MiB/s | Cores of the four clients |
+| --- | --- | --- |
+| 70% load (before) | 5,197 and 5,027 | 10.3 and 10.0 |
+| **85%** | 5,303 and 4,827 | 8.8 and 8.3 |
+| Never more than two | 5,437 and 5,242 | 7.6 |
+| 70%, with polls of 50 us in place of 400 | 4,077 | 6.8 |
+
+## When polling pauses
+
+A loop used to stop polling for 16 times the length of any `sched_yield` over 20 us. Never pausing gave 4,075 MiB/s beside 3,216. A fifth of the machine was idle with the pauses, and wake-ups took 6% of the servers' time.
+The likely cause, which was not traced, is that the kernel wakes a loop on its waker's core, where the next yield is slow again, and that the host's steal looks like a slow yield too.
+
+Beside a compiler, though, each yield loses a time slice. `PollBudget` therefore ignores yields under 0.5 ms, and lets the others draw on 12 ms, which refill at a sixteenth of real time.
+At a load average of 80 on the Intel machine, five small workloads through mounts changed by -20% to +43%, which is within that machine's noise.
+
+## Blocking calls
+
+A thread whose last call took under 400 us polls for the next result, unless two others are waiting. The median of idle writes fell from 192 to 172 us for 4 KiB, and from 370 to 312 us for 64 KiB.
+
+## Mounts
+
+| Change | Effect |
+| --- | --- |
+| The benchmark's ranks call `pwrite` in a loop. Each write used to be posted to a pool, which woke a second thread | Not measured alone |
+| I/O threads write the replies to direct writes, while the kernel's size is unbounded | 2,761 to 3,080 MiB/s |
+| The mount's threads poll for replies | 2,641 without, beside 2,774 and 2,940 with other thread limits |
+| `/proc/TID/syscall` stays open for 256 threads. Kernels with the io_uring defect need it for each write | The lookup took 13 us for each write before. Not measured alone |
+
+Other replies stay on the loop, because `ReplyTracker` takes a sleeping thread for one that has applied its reply.
+
+## Allocating segments in time
+
+A segment of 256 MiB lasts 32 ms at the target's rate, and a writer asked for the next one 32 MiB, or 4 ms, ahead. With etcd on a busy disk, the first row of each segment then waited 30 to 90 ms.
+A writer now asks 50 ms ahead at its own rate, and at most two segments. Below 640 MiB/s nothing changes, so [a slow disk](scale.md) binds no more unwritten data than before. The gain was not measured alone.
+
+## What failed or was left
+
+- **Reno in place of BBR**, to avoid its pacing timers: 3,216 beside 3,182 MiB/s.
+- **`splice` from `/dev/fuse`**, to copy a call of 32 MiB on several threads, was not built. As far as we know, the kernel copies a direct write's pages into the pipe too. That serial copy is 10 of such a call's 23 ms on the Intel machine.
+- **Several threads that read `/dev/fuse` in turn** would keep a payload on one core, and save about 11 us for each write. Four mounts and their servers already use 26 of the 32 cores, so it was not built.
+- **One receive for a header and its payload**, and one timer for all calls of a connection, would each save under 2% of a server's time by the profile.
+- **Real-time priority is a poor stand-in for an idle machine.** The kernel stops all such threads for 50 ms in each second, and MPI ranks that spin starve the servers.
