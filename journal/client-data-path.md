@@ -76,7 +76,8 @@ Other replies stay on the loop, because `ReplyTracker` takes a sleeping thread f
 ## Allocating segments in time
 
 A segment of 256 MiB lasts 32 ms at the target's rate, and a writer asked for the next one 32 MiB, or 4 ms, ahead. With etcd on a busy disk, the first row of each segment then waited 30 to 90 ms.
-A writer now asks 50 ms ahead at its own rate, and at most two segments. Below 640 MiB/s nothing changes, so [a slow disk](scale.md) binds no more unwritten data than before. The gain was not measured alone.
+A writer to flash now asks 50 ms ahead at its own rate, and at most two segments. The gain was not measured alone.
+Hard disks keep [the short distance](scale.md): with the longer one, a wide writer beside a narrow one got 88% of its share in virtual time, where the test requires 90%.
 
 ## What failed or was left
 

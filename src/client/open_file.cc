@@ -12,7 +12,7 @@ namespace {
 constexpr size_t kMinParallelHandleCount = 8;
 
 // A layout that is allocated early cannot avoid a disk that fails before it is written.
-// So the distance is this, or what a faster writer covers in the time of a few commits of the metadata log.
+// So the distance is this, or what a writer to flash covers in the time of a few commits of the metadata log.
 constexpr uint64_t kLayoutPrefetchDistance = 32 * kMiB;
 constexpr Duration kLayoutPrefetchTime = 50ms;
 constexpr uint64_t kMaxPrefetchedSegmentCount = 2;
@@ -580,6 +580,14 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     access_.file->chunk_prefetcher.RecordReads(access_.handle, extents);
   }
 
+  bool IsOnFlash(uint64_t offset) const {
+    const LayoutCache& layouts = *access_.file->layouts;
+    const StripeMap* stripes = layouts.FindLayout(GetSegmentIndex(offset, layouts.segment_size()));
+    const ClusterMap& map = context_.map_cache.map();
+    const GroupInfo* group = stripes == nullptr ? nullptr : map.FindGroup(stripes->GetGroup(offset));
+    return group != nullptr && map.disks[group->members.front().disk.value].is_flash;
+  }
+
   // Resolves the segment of the next access, and the one that a sequential stream is about to enter. That
   // distance starts small, so that a small file allocates no second segment.
   void PrefetchLayouts(uint64_t offset, uint64_t stride, uint64_t write_size) {
@@ -590,7 +598,8 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     if (write_size != 0) {
       const uint64_t advance =
           write_rate_.PredictAdvance(offset, context_.executor.GetTime(), kLayoutPrefetchTime);
-      distance = std::clamp(advance, distance, kMaxPrefetchedSegmentCount * segment_length);
+      if (advance > distance && IsOnFlash(offset))
+        distance = std::min(advance, kMaxPrefetchedSegmentCount * segment_length);
     }
     distance = std::max(stride, std::min(offset, distance));
     for (const uint64_t position : {offset + stride, offset + distance}) {
