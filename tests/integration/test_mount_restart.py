@@ -180,7 +180,8 @@ def test_parallel_writers_get_each_reply_during_restarts(mounts: list[Path]) -> 
         count = 0
         while count % slot_count != 0 or count == 0 or not has_ended.is_set():
             offset = (count % slot_count * writer_count + rank) * piece_size
-            assert os.pwrite(descriptor, bytes([count // slot_count % 256]) * piece_size, offset) == piece_size
+            piece = bytes([count // slot_count % 256]) * piece_size
+            assert os.pwrite(descriptor, piece, offset) == piece_size
             count += 1
         return (count - 1) // slot_count % 256
 
