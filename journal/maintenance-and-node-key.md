@@ -21,3 +21,8 @@ With a keyed hash in both directions, one node could pose as a server to the oth
 
 A node skips the check of capabilities, as the cluster key does. Root there can open any file as any user, so the check would protect no data. It would
 keep a modified client from charging another job; that was left out.
+
+## The cost of a maintenance
+
+A second failure during it leaves the groups of both servers unavailable, even after the first has returned: 20 of 90 groups in one test. The returned disk has restarted, so it cannot
+know that it is complete. `disk accept-loss` merges it with the replacement, which has the newer writes.

@@ -171,7 +171,8 @@ class ArchiveCopier {
     }
     if (is_directory) {
       if (existing) return CopyDirectory(source, *existing, /*is_new=*/false, path_hash);
-      const Result<Destination> created = parent.copy.CreateEntry(name, {});
+      const Result<Destination> created =
+          ChangeEntries(parent, [&] { return parent.copy.CreateEntry(name, {}); });
       if (created) return CopyDirectory(source, *created, /*is_new=*/true, path_hash);
       if (created.error().code != ErrorCode::kAlreadyExists) return ForwardError(created);
       const Result<Destination> found = parent.copy.FindEntry(name);  // Another part has created it.
@@ -289,11 +290,39 @@ class ArchiveCopier {
       return {};
     }
     const std::string temporary = MakeTemporaryName();
-    Result<void> linked = parent.copy.LinkEntry(temporary, first->link_source);
-    if (linked) linked = parent.copy.RenameEntry(temporary, name, RenameMode::kReplace);
-    if (!linked) std::ignore = parent.copy.RemoveEntry(temporary, /*is_directory=*/false);
-    if (linked) ++copied_count_;
-    return linked;
+    FAIRFS_RETURN_IF_ERROR(Publish(parent, temporary, name, ChangeEntries(parent, [&] {
+                                     return parent.copy.LinkEntry(temporary, first->link_source);
+                                   })));
+    ++copied_count_;
+    return {};
+  }
+
+  // Renames `temporary` to `name` if it has been created, and otherwise removes it.
+  Result<void> Publish(const DirectoryPair& parent, const std::string& temporary, const std::string& name,
+                       Result<void> result) {
+    if (result)
+      result = ChangeEntries(parent,
+                             [&] { return parent.copy.RenameEntry(temporary, name, RenameMode::kReplace); });
+    if (!result)
+      std::ignore =
+          ChangeEntries(parent, [&] { return parent.copy.RemoveEntry(temporary, /*is_directory=*/false); });
+    return result;
+  }
+
+  // Returns the result of `change`. Each other part may once have given the directory a final mode that
+  // denies it.
+  template <typename Change>
+  auto ChangeEntries(const DirectoryPair& parent, Change change) -> decltype(change()) {
+    auto result = change();
+    for (uint32_t count = 1;
+         count < part_.count && !result && result.error().code == ErrorCode::kPermissionDenied &&
+         (parent.source.attributes().mode & S_IRWXU) != S_IRWXU;
+         ++count) {
+      FAIRFS_RETURN_IF_ERROR(
+          parent.copy.Change({.mode = S_IRWXU | (parent.copy.attributes().mode & ACCESSPERMS)}));
+      result = change();
+    }
+    return result;
   }
 
   // Copies anything but a directory.
@@ -311,12 +340,7 @@ class ArchiveCopier {
     }
     const std::string temporary = MakeTemporaryName();
     const Result<Destination> copy = CreateCopy(parent, source, temporary);
-    const Result<void> renamed =
-        copy ? parent.copy.RenameEntry(temporary, name, RenameMode::kReplace) : ForwardError(copy);
-    if (!renamed) {
-      std::ignore = parent.copy.RemoveEntry(temporary, /*is_directory=*/false);
-      return ForwardError(renamed);
-    }
+    FAIRFS_RETURN_IF_ERROR(Publish(parent, temporary, name, copy ? Result<void>() : ForwardError(copy)));
     ++copied_count_;
     if (source.attributes().type == FileType::kRegular) copied_bytes_ += source.attributes().size;
     session_.CountFile();
@@ -365,10 +389,12 @@ class ArchiveCopier {
     const Result<std::string> target =
         attributes.type == FileType::kSymlink ? source.ReadLink() : std::string();
     if (!target) return ForwardError(target);
-    Result<Destination> copy =
-        is_regular ? CopyContents(session_, source, parent.copy, name)
-                   : parent.copy.CreateEntry(
-                         name, {attributes.type, IsDevice(attributes.type) ? attributes.size : 0, *target});
+    Result<Destination> copy = ChangeEntries(parent, [&] {
+      return is_regular
+                 ? CopyContents(session_, source, parent.copy, name)
+                 : parent.copy.CreateEntry(
+                       name, {attributes.type, IsDevice(attributes.type) ? attributes.size : 0, *target});
+    });
     if (!copy) return copy;
     if (is_regular && arguments_.verifies) {
       const Result<bool> is_equal = HaveEqualContents(session_, source, *copy);

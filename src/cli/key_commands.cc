@@ -1,4 +1,6 @@
 // fairfs key generate
+#include <unistd.h>
+
 #include <memory>
 
 #include "cli/commands.h"
@@ -17,6 +19,11 @@ Result<void> WriteKeys(const GlobalOptions& options, std::string path, bool is_n
       return MakeError(ErrorCode::kInvalidArgument, "{} sets security.enabled = false", options.config_path);
     }
     path = config->security.key_file;
+  }
+  const std::string node_path = path + std::string(kNodeKeySuffix);
+  if (is_new && access(path.c_str(), F_OK) != 0 && access(node_path.c_str(), F_OK) == 0) {
+    return MakeError(ErrorCode::kAlreadyExists,
+                     "{} belongs to an existing cluster key; remove it to replace that key", node_path);
   }
   const Result<ClusterKey> key = is_new ? ClusterKey::Generate() : ClusterKey::Load(path);
   if (!key) return ForwardError(key);

@@ -60,3 +60,9 @@ def test_wrong_node_key_is_refused(node_config, tmp_path):
     (tmp_path / "cluster.key.node").write_text("00" * 32)
     result = run_fairfs("--config", node_config, "ls", check=False)
     assert result.returncode == 1 and "node key is wrong" in result.stderr
+
+
+def test_new_key_does_not_replace_the_node_key(node_config, tmp_path):
+    expected = (tmp_path / "cluster.key.node").read_text()
+    assert run_fairfs("--config", node_config, "key", "generate", check=False).returncode == 1
+    assert (tmp_path / "cluster.key.node").read_text() == expected

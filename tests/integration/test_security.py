@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import tempfile
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -97,6 +98,22 @@ def test_user_cannot_read_or_remove_file_of_another_user(site: SharedCluster) ->
     assert_succeeded(site.run_as(OTHER_USER_ID, "put", source, "/private"))
     assert_refused(site.run_as(USER_ID, "get", "/private", source.with_suffix(".copy")), "permission denied")
     assert_refused(site.run_as(USER_ID, "rm", "/private"), f"uid {USER_ID}")
+
+
+def test_parts_of_a_users_archive_copy_fill_read_only_directories(site: SharedCluster) -> None:
+    source = site.directory / "local/read-only"
+    for index in range(600):
+        (source / str(index % 20)).mkdir(0o555, parents=True, exist_ok=True)
+        (source / str(index % 20) / str(index)).write_text("x")
+
+    def copy_part(index: int) -> subprocess.CompletedProcess[str]:
+        return site.run_as(USER_ID, "put", "-r", "--archive", source, "/read-only", "--part", f"{index}/4")
+
+    with ThreadPoolExecutor() as pool:
+        for result in pool.map(copy_part, range(4)):
+            assert_succeeded(result)
+    assert len(site.run("find", "/read-only", "--type", "f").stdout.split()) == 600
+    assert site.run("ls", "-l", "/read-only").stdout.count("dr-xr-xr-x") == 20
 
 
 def test_only_administrator_sets_weights(site: SharedCluster) -> None:
