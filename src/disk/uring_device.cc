@@ -1,11 +1,11 @@
 #include "disk/uring_device.h"
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 #include <liburing.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 
@@ -140,14 +140,14 @@ class UringDevice final : public BlockDevice {
     if (Result<void> checked = CheckBlockRange(transfer.offset, length, GetSize()); !checked)
       return PostResult(std::move(done), std::move(checked));
     transfer.offset += partition_.offset;
-    incomplete_writes_.insert(++last_sequence_);
+    incomplete_writes_.push_back(++last_sequence_);
     QueueOperation({std::move(transfer), length, last_sequence_, std::move(done)});
   }
 
   // fdatasync covers only completed writes. IOSQE_IO_DRAIN would also order it, but stalls later reads.
   void ReleaseFlushes() {
     while (!waiting_flushes_.empty() &&
-           (incomplete_writes_.empty() || *incomplete_writes_.begin() > waiting_flushes_.front().sequence)) {
+           (incomplete_writes_.empty() || incomplete_writes_.front() > waiting_flushes_.front().sequence)) {
       QueueOperation(std::move(waiting_flushes_.front()));
       waiting_flushes_.pop_front();
     }
@@ -257,7 +257,7 @@ class UringDevice final : public BlockDevice {
     if (kind == Kind::kFlush && !flush_error_ && *file_.has_failed_flush) RecordFailure(operation, EIO);
     if (kind == Kind::kFlush && flush_error_) operation.error = flush_error_;
     if (kind == Kind::kWrite) {
-      incomplete_writes_.erase(operation.sequence);
+      incomplete_writes_.erase(std::ranges::lower_bound(incomplete_writes_, operation.sequence));
       ReleaseFlushes();
     }
     operation.transfer = {};
@@ -293,7 +293,7 @@ class UringDevice final : public BlockDevice {
   absl::btree_map<uint64_t, Operation> ring_operations_;
   absl::btree_map<uint64_t, Operation> thread_operations_;  // Their threads have the buffers.
   std::deque<Operation> waiting_flushes_;
-  absl::btree_set<uint64_t> incomplete_writes_;
+  std::deque<uint64_t> incomplete_writes_;  // Sorted.
   std::optional<Error> flush_error_;
   bool is_submission_scheduled_ = false;
   Lifetime lifetime_;

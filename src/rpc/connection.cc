@@ -16,6 +16,8 @@ constexpr size_t kMaxSendSegmentCount = 384;
 constexpr size_t kLargePayloadSize = 16 * kKiB;
 constexpr size_t kBulkReceiveSize = 32 * kKiB;
 constexpr size_t kHeaderReceiveSize = 2 * kKiB;
+constexpr size_t kMaxPredictedPayloadSize = 256 * kKiB;  // A wrong prediction costs a copy of this size.
+constexpr size_t kMaxPredictedBodySize = kBulkReceiveSize - kHeaderReceiveSize - kFrameHeaderSize;
 
 bool IsTransientError(int error_number) { return error_number == EAGAIN || error_number == EINTR; }
 
@@ -77,10 +79,22 @@ void Connection::ReceiveFrames() {
 
 size_t Connection::ReceiveOnce() {
   std::array<char, kBulkReceiveSize> scratch;
-  const std::span<char> payload = decoder_.GetMissingPayload();
+  // A frame that repeats the sizes of its predecessors takes one system call, not one more for its header.
+  std::span<char> prefix;
+  Buffer predicted_payload;
+  if (const std::optional<FrameSizes> sizes = decoder_.PredictSizes();
+      sizes && sizes->payload_size >= kLargePayloadSize && sizes->payload_size <= kMaxPredictedPayloadSize &&
+      sizes->body_size <= kMaxPredictedBodySize) {
+    prefix = std::span(scratch).last(kFrameHeaderSize + sizes->body_size);
+    predicted_payload = Buffer::Allocate(sizes->payload_size);
+  }
+  const std::span<char> payload = prefix.empty()
+                                      ? decoder_.GetMissingPayload()
+                                      : std::span(predicted_payload.data(), predicted_payload.size());
   const size_t scratch_size =
       expects_large_payload_ || payload.size() >= kLargePayloadSize ? kHeaderReceiveSize : scratch.size();
-  std::array<iovec, 2> segments{{{payload.data(), payload.size()}, {scratch.data(), scratch_size}}};
+  std::array<iovec, 3> segments{
+      {{prefix.data(), prefix.size()}, {payload.data(), payload.size()}, {scratch.data(), scratch_size}}};
   msghdr header{.msg_iov = segments.data(), .msg_iovlen = segments.size()};
   const ssize_t result = recvmsg(watch_->GetDescriptor(), &header, 0);
   if (result == 0) Close({ErrorCode::kUnavailable, "the peer closed the connection"});
@@ -88,9 +102,22 @@ size_t Connection::ReceiveOnce() {
   if (result <= 0) return 0;
 
   const auto size = static_cast<size_t>(result);
-  const size_t payload_size = std::min(size, payload.size());
-  decoder_.CommitPayloadBytes(payload_size);
-  std::string_view input(scratch.data(), size - payload_size);
+  const size_t prefix_size = std::min(size, prefix.size());
+  const size_t payload_size = std::min(size - prefix_size, payload.size());
+  if (prefix.empty()) {
+    decoder_.CommitPayloadBytes(payload_size);
+  } else {
+    decoder_.OfferPayload(predicted_payload);
+    DecodeFrames({prefix.data(), prefix_size});
+    decoder_.OfferPayload({});
+    DecodeFrames({payload.data(), payload_size});
+  }
+  DecodeFrames({scratch.data(), size - prefix_size - payload_size});
+  return size == prefix.size() + payload.size() + scratch_size ? size : 0;
+}
+
+void Connection::DecodeFrames(std::string_view input) {
+  if (is_closed_) return;
   do {
     Result<std::optional<Frame>> decoded = decoder_.ConsumeBytes(input);
     if (!decoded) {
@@ -101,7 +128,6 @@ size_t Connection::ReceiveOnce() {
                                              : HandleHandshakeFrame(std::move(*frame));
     }
   } while (!input.empty() && !is_closed_);
-  return size == payload.size() + scratch_size ? size : 0;
 }
 
 void Connection::SendFrame(Frame frame) {

@@ -70,6 +70,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void ReceiveFrames();
   // Receives once, and returns the byte count, or 0 if the socket is drained or closed.
   size_t ReceiveOnce();
+  void DecodeFrames(std::string_view input);
   void ScheduleSend();
   void SendQueuedFrames();
   // Sends once, and returns the byte count, or 0 if the socket is full or closed.

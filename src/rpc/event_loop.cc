@@ -1,6 +1,6 @@
 #include "rpc/event_loop.h"
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/random/random.h>
 #include <fcntl.h>
@@ -113,13 +113,14 @@ class EpollEventLoop final : public Reactor {
   TimerId ScheduleAt(TimePoint time, Task task) override {
     // A timer in the past is ordered after those already due, so a chain of them starves no other timer.
     time = std::max(time, turn_time_);
-    timers_.emplace(std::pair(time, ++last_timer_), std::move(task));
-    timer_times_.emplace(last_timer_, time);
+    timer_order_.emplace(time, ++last_timer_);
+    timers_.try_emplace(last_timer_, time, std::move(task));
     return last_timer_;
   }
 
   void CancelTimer(TimerId timer) override {
-    if (const auto node = timer_times_.extract(timer)) timers_.extract(std::pair(node.mapped(), timer));
+    if (timer == 0) return;
+    if (const auto node = timers_.extract(timer)) timer_order_.erase({node.mapped().first, timer});
   }
 
   void Run() override {
@@ -281,7 +282,7 @@ class EpollEventLoop final : public Reactor {
   }
 
   TimePoint GetNextTimerTime() const {
-    return timers_.empty() ? TimePoint::max() : timers_.begin()->first.first;
+    return timer_order_.empty() ? TimePoint::max() : timer_order_.begin()->first;
   }
 
   // Blocks unless there is work already. Returns the result of epoll_wait.
@@ -360,11 +361,11 @@ class EpollEventLoop final : public Reactor {
     turn_time_ = GetTime();
     // A timer that a timer schedules waits for the next turn, so a chain of them cannot starve sockets.
     const TimerId last_timer = last_timer_;
-    while (!timers_.empty()) {
-      const auto [time, timer] = timers_.begin()->first;
+    while (!timer_order_.empty()) {
+      const auto [time, timer] = *timer_order_.begin();
       if (time > turn_time_ || timer > last_timer) return;
-      timer_times_.erase(timer);
-      timers_.extract(timers_.begin()).mapped()();
+      timer_order_.erase(timer_order_.begin());
+      timers_.extract(timer).mapped().second();
     }
   }
 
@@ -388,8 +389,8 @@ class EpollEventLoop final : public Reactor {
   absl::flat_hash_map<uint64_t, Watch*> watches_;  // Events name watches by id, which is never reused.
   std::vector<std::unique_ptr<DescriptorWatch>> owned_watches_;
   TimerId last_timer_ = 0;
-  absl::btree_map<std::pair<TimePoint, TimerId>, Task> timers_;
-  absl::flat_hash_map<TimerId, TimePoint> timer_times_;
+  absl::btree_set<std::pair<TimePoint, TimerId>> timer_order_;  // Without the tasks, which are slow to move.
+  absl::flat_hash_map<TimerId, std::pair<TimePoint, Task>> timers_;
   std::vector<Task> tasks_;
   std::vector<Task> turn_end_tasks_;
   std::vector<Task> running_tasks_;

@@ -86,7 +86,12 @@ Result<void> FrameDecoder::ParseHeader() {
                      "frame has body size {} (limit {}) and payload size {} (limit {})", header.body_size,
                      max_body_size_, header.payload_size, max_payload_size_);
   }
-  frame_ = {header.kind, header.call_id, {header.type, {}, Buffer::Allocate(header.payload_size)}};
+  const FrameSizes sizes{header.body_size, header.payload_size};
+  are_sizes_repeated_ = std::exchange(last_sizes_, sizes) == sizes;
+  Buffer payload = std::exchange(offered_payload_, {});
+  if (!are_sizes_repeated_ || payload.size() != sizes.payload_size)
+    payload = Buffer::Allocate(sizes.payload_size);
+  frame_ = {header.kind, header.call_id, {header.type, {}, std::move(payload)}};
   body_size_ = header.body_size;
   body_checksum_ = header.body_checksum;
   return {};
@@ -104,7 +109,8 @@ Result<std::optional<Frame>> FrameDecoder::ConsumeBytes(std::string_view& input)
   message.body.append(TakePrefix(input, body_size_ - message.body.size()));
   const std::span<char> missing = GetMissingPayload();
   const std::string_view bytes = TakePrefix(input, missing.size());
-  std::copy(bytes.begin(), bytes.end(), missing.begin());  // Unlike ranges::copy in GCC 12, a memmove.
+  // Unlike ranges::copy in GCC 12, std::copy is a memmove.
+  if (bytes.data() != missing.data()) std::copy(bytes.begin(), bytes.end(), missing.begin());
   payload_position_ += bytes.size();
   if (message.body.size() < body_size_ || payload_position_ < message.payload.size()) return std::nullopt;
 
@@ -120,6 +126,10 @@ std::span<char> FrameDecoder::GetMissingPayload() const {
   const Message& message = frame_.message;
   if (message.body.size() < body_size_) return {};
   return std::span(message.payload.data(), message.payload.size()).subspan(payload_position_);
+}
+
+std::optional<FrameSizes> FrameDecoder::PredictSizes() const {
+  return header_position_ == 0 && are_sizes_repeated_ ? std::optional(last_sizes_) : std::nullopt;
 }
 
 size_t FrameDecoder::GetBufferedBytes() const {

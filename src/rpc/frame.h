@@ -34,6 +34,13 @@ EncodedFrameHeader EncodeFrameHeader(const Frame& frame);
 Frame EncodeErrorFrame(uint64_t call_id, const Error& error);
 Error DecodeErrorFrame(Frame frame);
 
+struct FrameSizes {
+  uint32_t body_size = 0;
+  uint32_t payload_size = 0;
+
+  bool operator==(const FrameSizes&) const = default;
+};
+
 // Reassembles frames from a byte stream. Performs no I/O. Must not be used after an error.
 class FrameDecoder {
  public:
@@ -49,6 +56,12 @@ class FrameDecoder {
   std::span<char> GetMissingPayload() const;
   void CommitPayloadBytes(size_t size) { payload_position_ += size; }
 
+  // Between frames, after two of equal sizes: returns those sizes.
+  std::optional<FrameSizes> PredictSizes() const;
+  // If the next frame has the predicted sizes, it takes `payload`, and bytes of `input` that are already in
+  // their position are not copied. An empty `payload` withdraws the offer.
+  void OfferPayload(Buffer payload) { offered_payload_ = std::move(payload); }
+
   // Returns the memory that the incomplete frame holds.
   size_t GetBufferedBytes() const;
 
@@ -63,6 +76,9 @@ class FrameDecoder {
   uint32_t body_size_ = 0;
   uint32_t body_checksum_ = 0;
   Frame frame_;
+  FrameSizes last_sizes_;
+  bool are_sizes_repeated_ = false;
+  Buffer offered_payload_;
 };
 
 }  // namespace fairfs

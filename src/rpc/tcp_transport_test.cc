@@ -174,6 +174,31 @@ TEST_F(TcpTransportTest, ConcurrentCallsOfMixedSizesGetTheirOwnReplies) {
   EXPECT_TRUE(RunUntil(*loop_, [&] { return reply_count == kCallCount; }));
 }
 
+TEST_F(TcpTransportTest, FramesThatBreakARunOfEqualSizesArriveIntact) {
+  StartServer();
+  std::mt19937_64 random(1);
+  constexpr size_t kPayloadSize = 64 * kKiB;
+  const std::vector<FrameSizes> choices = {{100, kPayloadSize},     {99, kPayloadSize},
+                                           {101, kPayloadSize},     {100, 0},
+                                           {100, kPayloadSize + 1}, {0, 0}};
+  size_t pending_count = 0;
+  for (int index = 0; index < 1000; ++index) {
+    const FrameSizes sizes = choices[random() % 3 != 0 ? 0 : random() % choices.size()];
+    const Message request{kEcho, GenerateBytes(sizes.body_size, index),
+                          Buffer::CopyFrom(GenerateBytes(sizes.payload_size, ~index))};
+    ++pending_count;
+    client_->Call(address_, Lane::kData, request, 60s, [&, request](Result<Message> reply) {
+      --pending_count;
+      ASSERT_OK(reply);
+      EXPECT_TRUE(reply->body == request.body && reply->payload.view() == request.payload.view());
+    });
+    if (random() % 2 == 0) {
+      ASSERT_TRUE(RunUntil(*loop_, [&] { return pending_count == 0; }));
+    }
+  }
+  EXPECT_TRUE(RunUntil(*loop_, [&] { return pending_count == 0; }));
+}
+
 TEST_F(TcpTransportTest, CarriesLargestMessageAndRefusesLarger) {
   StartServer();
   EXPECT_OK(Call({kEcho, std::string(kMaxMessageBodySize, 'b'), large_payload_}));

@@ -43,7 +43,7 @@ void AddSample(double sample, double& average, uint64_t& sample_count) {
 
 TimePoint DevicePipeline::GetSubmitTime(bool is_preemption_likely) const {
   if (operations_.empty()) return TimePoint::min();
-  const Operation& current = operations_.begin()->second;
+  const Operation& current = operations_.front();
   // The latency of the path to the device and back cannot be told from service time. If the lead is shorter
   // than that latency, the device idles between operations and the predictions absorb the gaps.
   const Duration path_latency = std::clamp(current.predicted_time / 2, kMinLeadTime, kMaxPathLatency);
@@ -66,7 +66,7 @@ void DevicePipeline::RecordTimerLateness(Duration lateness) {
 }
 
 Duration DevicePipeline::BeginOperation(Kind kind, DiskRange range) {
-  Operation operation{.kind = kind, .submit_time = executor_.GetTime()};
+  Operation operation{.id = next_id_++, .kind = kind, .submit_time = executor_.GetTime()};
   if (kind == Kind::kFlush) {
     operation.predicted_time = GetFlushTime();
     ++counters_.flush_count;
@@ -84,14 +84,14 @@ Duration DevicePipeline::BeginOperation(Kind kind, DiskRange range) {
   }
   predicted_time_ += operation.predicted_time;
   predicted_end_time_ = std::max(predicted_end_time_, operation.submit_time) + operation.predicted_time;
-  operations_.emplace(next_id_++, operation);
+  operations_.push_back(operation);
   return operation.predicted_time;
 }
 
 Duration DevicePipeline::EndOperation(OperationId id) {
-  const auto entry = operations_.find(id);
+  const auto entry = std::ranges::find(operations_, id, &Operation::id);
   FAIRFS_CHECK(entry != operations_.end());
-  const Operation operation = entry->second;
+  const Operation operation = *entry;
   operations_.erase(entry);
   predicted_time_ -= operation.predicted_time;
 
@@ -140,7 +140,7 @@ void DevicePipeline::LearnFromTransfer(double length, double seconds) {
 }
 
 Duration DevicePipeline::GetStallTime() const {
-  return operations_.empty() ? Duration{} : executor_.GetTime() - operations_.begin()->second.submit_time;
+  return operations_.empty() ? Duration{} : executor_.GetTime() - operations_.front().submit_time;
 }
 
 uint64_t DevicePipeline::GetTransferBytes(Duration duration) const {

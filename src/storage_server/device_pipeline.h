@@ -1,7 +1,7 @@
 // Tracks the operations in flight on one device and decides when the next may be submitted.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <deque>
 
 #include "common/executor.h"
 #include "storage_server/engine_options.h"
@@ -60,6 +60,7 @@ class DevicePipeline {
 
  private:
   struct Operation {
+    OperationId id = 0;
     Kind kind = Kind::kRead;
     uint64_t length = 0;
     uint64_t gap = 0;  // The forward distance from the previous operation; huge for a backward one.
@@ -80,7 +81,7 @@ class DevicePipeline {
   void LearnFromTransfer(double length, double seconds);
 
   Executor& executor_;
-  absl::btree_map<OperationId, Operation> operations_;
+  std::deque<Operation> operations_;  // In order of id.
   OperationId next_id_ = 0;
   uint64_t head_address_ = 0;
   Duration predicted_time_{};  // The sum over `operations_`.

@@ -1,5 +1,7 @@
 #include "storage_server/disk_writer.h"
 
+#include <algorithm>
+
 namespace fairfs {
 namespace {
 
@@ -81,7 +83,7 @@ std::optional<uint64_t> DiskWriter::AppendNext(JobState& job) {
 void DiskWriter::AppendRecord(JobState& job, QueuedWrite& write) {
   const TimePoint dispatch_time = executor_.GetTime();
   const uint64_t sequence = next_append_sequence_++;
-  appended_sequences_.insert(appended_sequences_.end(), sequence);
+  appended_sequences_.push_back(sequence);
   ++job.reference_count;
   const ServiceReceipt receipt{.cost = write.size, .queue_time = dispatch_time - write.arrival_time};
   // Where seeks are short, the cleaner reads scattered data at no extra cost.
@@ -100,7 +102,7 @@ void DiskWriter::AppendRecord(JobState& job, QueuedWrite& write) {
         } else {
           done(ForwardError(result));
         }
-        appended_sequences_.erase(sequence);
+        appended_sequences_.erase(std::ranges::lower_bound(appended_sequences_, sequence));
         CompleteFences();
       },
       is_seeking ? std::optional(job.id) : std::nullopt);
@@ -127,7 +129,7 @@ void DiskWriter::WaitForAppends(Task done) {
 
 void DiskWriter::CompleteFences() {
   while (!fences_.empty() &&
-         (appended_sequences_.empty() || *appended_sequences_.begin() >= fences_.front().first)) {
+         (appended_sequences_.empty() || appended_sequences_.front() >= fences_.front().first)) {
     // Posting orders it after the failures of cancelled records.
     executor_.Post(std::move(fences_.front().second));
     fences_.pop_front();

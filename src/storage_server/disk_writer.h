@@ -70,7 +70,7 @@ class DiskWriter {
   bool is_commit_urgent_ = false;
 
   uint64_t next_append_sequence_ = 0;
-  absl::btree_set<uint64_t> appended_sequences_;  // Appended and not yet completed.
+  std::deque<uint64_t> appended_sequences_;       // Appended and not yet completed. Sorted.
   std::deque<std::pair<uint64_t, Task>> fences_;  // Each waits for all lower sequences.
 
   Duration uncharged_time_{};

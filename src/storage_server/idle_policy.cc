@@ -12,6 +12,8 @@ constexpr uint64_t kMinBusyWriteCount = 8;
 // On flash or memory, waking the thread takes about as long as the request itself.
 constexpr Duration kMaxPolledAccessTime = 300us;
 constexpr Duration kPollTime = 1ms;
+// One blocking writer takes a few milliseconds to return to a partition.
+constexpr Duration kFlashPollTime = 5ms;
 
 }  // namespace
 
@@ -25,7 +27,8 @@ IdlePolicy ChooseIdlePolicy(std::span<const std::unique_ptr<ServedDisk>> disks, 
     const TimePoint idle_time = pipeline.GetIdleTime();
     policy.socket_delay = std::clamp(idle_time - now, Duration{}, policy.socket_delay);
     if (pipeline.GetSeekTime() + pipeline.GetFlushTime() < kMaxPolledAccessTime) {
-      policy = {.poll_end_time = std::max(policy.poll_end_time, idle_time + kPollTime)};
+      policy = {.poll_end_time = std::max(policy.poll_end_time,
+                                          idle_time + (disk->is_flash() ? kFlashPollTime : kPollTime))};
     }
   }
   return policy;

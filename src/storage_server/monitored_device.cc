@@ -22,7 +22,7 @@ template <typename T>
 Callback<T> MonitoredDevice::TrackOperation(Callback<T> done) {
   ++operation_counts_[tick_];
   return lifetime_.Guard([this, start_tick = tick_, done = std::move(done)](Result<T> result) mutable {
-    if (--operation_counts_.at(start_tick) == 0) operation_counts_.erase(start_tick);
+    --operation_counts_.at(start_tick);
     done(std::move(result));
   });
 }
@@ -96,6 +96,7 @@ Coroutine MonitoredDevice::ProbeDevice(Callback<bool> done) {
 
 void MonitoredDevice::AdvanceTick() {
   ++tick_;
+  erase_if(operation_counts_, [](const auto& entry) { return entry.second == 0; });
   if (failure_ || operation_counts_.empty() ||
       tick_ - operation_counts_.begin()->first <= kTimeoutTickCount) {
     return;

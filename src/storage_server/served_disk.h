@@ -62,6 +62,7 @@ class ServedDisk {
   uint64_t CountDamagedObjects() const;
 
   uint32_t slot() const { return disk_.slot; }
+  bool is_flash() const { return disk_.is_flash; }
   uint64_t incarnation() const { return incarnation_; }
   // Present if the disk could not be opened or has gone offline.
   const std::optional<Error>& failure() const { return failure_; }
