@@ -26,8 +26,8 @@ std::vector<std::vector<DiskId>> ListDrives(const ClusterMap& map) {
       const DiskInfo& first = map.disks[drives[entry.second].front().value];
       const bool is_taken = std::ranges::any_of(
           drives[entry.second], [&](DiskId id) { return map.disks[id.value].slot == disk.slot; });
-      return std::tuple(is_taken, first.is_up != disk.is_up,
-                        std::abs(int64_t{first.id.value} - disk.id.value));
+      return std::tuple(is_taken, (first.mode == DiskMode::kRemoved) != (disk.mode == DiskMode::kRemoved),
+                        first.is_up != disk.is_up, std::abs(int64_t{first.id.value} - disk.id.value));
     };
     const auto [begin, end] = drive_indexes.equal_range(get_key(disk));
     const auto nearest = std::ranges::min_element(begin, end, {}, get_distance);

@@ -67,6 +67,12 @@ TEST_F(HealthTest, PartitionsAreListedAsTheirDriveAndNotAsItsReplacement) {
 
   status_.map.disks[4].is_up = false;
   EXPECT_EQ(DescribeHealth(config_, status_, shards_)["disks"][3]["is_up"], false);
+
+  // Only the first partition has been formatted again, and the drive is down.
+  status_.map.disks[5].mode = DiskMode::kRemoved;
+  status_.map.disks[5].is_up = false;
+  add_partition(0, /*is_up=*/false);
+  EXPECT_EQ(FormatJson(DescribeHealth(config_, status_, shards_)["disks"].back()["partition_ids"]), "[6,4]");
 }
 
 TEST_F(HealthTest, CopiesInOneFailureDomainAreOneCopy) {

@@ -1,5 +1,7 @@
 #include "replication/chunk_disks.h"
 
+#include "replication/disk_succession.h"
+
 namespace fairfs {
 namespace {
 
@@ -8,19 +10,21 @@ constexpr Duration kMaxInventoryTime = 10s;  // For a disk that has started to c
 }  // namespace
 
 void ChunkDisks::Update() {
-  std::multimap<std::pair<ServerId, uint32_t>, DiskId> down_slots;
+  std::multimap<std::pair<ServerId, uint32_t>, DiskId> down_disks;
   for (const DiskInfo& disk : map_.disks) {
     if (!disk.is_up) {
       down_times_.try_emplace(disk.id, monitor_.GetClock());
-      down_slots.emplace(std::pair(disk.server, disk.slot), disk.id);
+      down_disks.emplace(std::pair(disk.server, GetDiskIndex(disk.slot)), disk.id);
     } else if (down_times_.erase(disk.id) != 0) {
       return_times_[disk.id] = monitor_.GetClock();
     }
   }
   succeeded_disks_.clear();
   for (const DiskInfo& disk : map_.disks) {
-    auto [entry, end] = down_slots.equal_range({disk.server, disk.slot});
-    for (; disk.is_up && entry != end; ++entry) succeeded_disks_.insert(entry->second);
+    auto [entry, end] = down_disks.equal_range({disk.server, GetDiskIndex(disk.slot)});
+    for (; entry != end; ++entry) {
+      if (IsSuccessor(disk, map_.disks[entry->second.value])) succeeded_disks_.insert(entry->second);
+    }
   }
   uint64_t version = 0;
   for (const CodeSetTable& table : map_.code_tables) version = std::max(version, table.version);

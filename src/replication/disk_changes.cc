@@ -8,6 +8,7 @@
 #include "erasure/set_health.h"
 #include "protocol/pools.h"
 #include "replication/attachment.h"
+#include "replication/disk_succession.h"
 
 namespace fairfs {
 namespace {
@@ -126,9 +127,7 @@ class DiskPlanner {
       draft_.changed_disks.insert(disk.id);
     }
     if (disk.mode == DiskMode::kRemoved || disk.IsPlaceable() || IsUsed(disk.id)) return;
-    const auto is_successor = [&](const DiskInfo& other) {
-      return other.is_up && other.id != disk.id && other.server == disk.server && other.slot == disk.slot;
-    };
+    const auto is_successor = [&](const DiskInfo& other) { return IsSuccessor(other, disk); };
     if (disk.mode != DiskMode::kDraining && std::ranges::none_of(draft_.disks, is_successor)) return;
     // A restored map does not know which disks hold data.
     if (std::ranges::any_of(draft_.map.groups, IsDetached)) return;

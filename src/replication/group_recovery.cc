@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "replication/disk_succession.h"
+
 namespace fairfs {
 namespace {
 
@@ -115,9 +117,7 @@ std::vector<DiskId> ListOfflineHolders(std::span<const DiskInfo> disks, const Gr
 
 bool MayDiskReturn(std::span<const DiskInfo> disks, const DiskInfo& disk) {
   return !disk.is_up && disk.mode == DiskMode::kActive &&
-         std::ranges::none_of(disks, [&](const DiskInfo& other) {
-           return other.is_up && other.server == disk.server && other.slot == disk.slot;
-         });
+         std::ranges::none_of(disks, [&](const DiskInfo& other) { return IsSuccessor(other, disk); });
 }
 
 void RecordPastMembership(const GroupInfo& previous, GroupInfo& next) {

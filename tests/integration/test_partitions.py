@@ -58,3 +58,10 @@ def test_a_drive_keeps_its_partitions_whatever_the_cluster_file_says(start_clust
     cluster.wait_until_healthy()
     assert count_partitions(cluster) == [(0, 1), (1, 1), (2, 3)]
     assert compare_files(cluster, contents) == []
+
+    # The blank replacement has one partition, and succeeds all three.
+    cluster.wipe("storage-2")
+    cluster.control("restart", "--server", 2)
+    cluster.wait_until_healthy()
+    wait_until(lambda: count_partitions(cluster) == [(0, 1), (1, 1), (2, 1)])
+    assert compare_files(cluster, contents) == []
