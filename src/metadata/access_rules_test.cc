@@ -31,6 +31,36 @@ TEST_F(AccessRulesTest, OwnedDirectoryDoesNotOpenThePrivateTreeAboveIt) {
   EXPECT_ERROR(alice.Call(OpenRequest{.path = {owned, "link"}}), ErrorCode::kPermissionDenied);
 }
 
+TEST_F(AccessRulesTest, InodeNumberOfAWidelyReadFileNeedsAHandleOnceItsNameIsPrivate) {
+  ASSERT_OK(root.MakeDirectory("data"));
+  const FileId file{root.MakeFile("data/input")->inode};
+  const OpenRequest open{.path = {.path = "data/input"}, .accepts_unlogged_handle = true};
+  std::deque<TestClient> readers;
+  while (!readers.emplace_back(cluster).Call(open).value().has_shared_handle) ASSERT_LT(readers.size(), 100);
+  TestClient bob{cluster, 1002, /*has_cluster_key=*/false};
+  for (TestClient* client : {&alice, &bob})
+    ASSERT_OK(client->MakeFile(std::to_string(client->context.credentials.uid)));
+  const OpenReply unlogged = alice.Call(open).value();
+  ASSERT_TRUE(unlogged.is_unlogged && bob.Call(open).value().is_unlogged);
+  ChangeMode(root, "data", 0700);
+  const auto stat_once = [&](TestClient& client) {
+    return client.CallServer(cluster.addresses[0], client.Prepare(StatRequest{.path = {file}}));
+  };
+  TestClient carol{cluster, 1003, /*has_cluster_key=*/false};
+  EXPECT_ERROR(stat_once(carol), ErrorCode::kPermissionDenied);
+  EXPECT_ERROR(stat_once(alice), ErrorCode::kUnavailable);
+
+  cluster.executor.RunFor(200ms);
+  const HandleRecall recall = alice.Call(KeepAliveRequest()).value().recall.value();
+  EXPECT_EQ(recall.files, std::vector{file});
+  EXPECT_FALSE(alice.Call(OpenRequest{.path = {file}, .reopen_capability = unlogged.file.capability})
+                   .value()
+                   .is_unlogged);
+  EXPECT_OK(stat_once(alice));
+  ASSERT_OK(bob.Call(KeepAliveRequest{.acknowledged_recall = recall.id}));
+  EXPECT_ERROR(stat_once(bob), ErrorCode::kPermissionDenied);
+}
+
 TEST_F(AccessRulesTest, InodeNumberReachesAFileExactlyWhileOneOfItsNamesDoes) {
   ASSERT_OK(root.MakeDirectory("private", 0700));
   ASSERT_OK(root.MakeDirectory("public"));

@@ -76,7 +76,7 @@ Result<Inode> LoadInode(Transaction& transaction, FileId file) {
 Result<Inode> LoadVisibleInode(Transaction& transaction, FileId file) {
   Result<Inode> inode = LoadInode(transaction, file);
   if (inode && inode->IsDormant())
-    return MakeError(ErrorCode::kStaleHandle, "inode {} has been removed", file);
+    inode = MakeError(ErrorCode::kStaleHandle, "inode {} has been removed", file);
   return inode;
 }
 
@@ -251,10 +251,11 @@ void StoreSegment(Transaction& transaction, Inode& inode, const SegmentLayout& l
     inode.first_segment = {layout.index, layout.stripe_unit, layout.seed, layout.targets};
     if (!has_bases) return;
   }
-  inode.has_later_segments = true;
+  const bool had_later_segments = std::exchange(inode.has_later_segments, true);
   transaction.Put(MakeKey(Table::kSegment, inode.GetId(), layout.index), layout);
   std::string key = MakeKey(Table::kFileGroups, inode.GetId());
-  const auto old_groups = transaction.Get<std::vector<GroupId>>(key).value_or(std::vector<GroupId>());
+  std::vector<GroupId> old_groups;
+  if (had_later_segments) old_groups = transaction.Get<std::vector<GroupId>>(key).value_or(old_groups);
   std::vector<GroupId> groups;
   std::ranges::set_union(old_groups, ListLayoutGroups(layout), std::back_inserter(groups));
   if (groups.size() != old_groups.size()) transaction.Put(std::move(key), groups);

@@ -7,9 +7,9 @@ namespace {
 
 constexpr size_t kMaxRequestSize =
     kMaxExtendedAttributeSize + kMaxSupplementaryGroupCount * sizeof(uint32_t) + 32 * kKiB;
-// The event loop serves heartbeats and commits between slices.
+// The event loop serves heartbeats and commits between slices. A commit takes about five of its turns.
 constexpr int kRequestsPerSlice = 192;
-constexpr Duration kMaxSliceTime = 400us;
+constexpr Duration kMaxSliceTime = 150us;
 // Clients wait while the store is this far behind the log, or this many reads from it are in progress.
 constexpr size_t kMaxPendingBytes = 32 * kMiB;
 constexpr size_t kMaxPrefetchingRequestCount = 1024;
@@ -225,29 +225,29 @@ void Leader::ExecuteRequests() {
     executor_.ScheduleAfter(1ms, lifetime_.Guard([this] { ExecuteRequests(); }));
     return;
   }
-  const TimePoint end_time = executor_.GetTime() + kMaxSliceTime;
-  for (int count = 0; count < kRequestsPerSlice && executor_.GetTime() < end_time; ++count) {
+  TimePoint now = executor_.GetTime();
+  const TimePoint end_time = now + kMaxSliceTime;
+  for (int count = 0; count < kRequestsPerSlice && now < end_time; ++count, now = executor_.GetTime()) {
     std::unique_ptr<ClientRequest> request =
         prefetching_requests_.size() < kMaxPrefetchingRequestCount ? queue_.Pop() : nullptr;
     if (!request) {
       is_execution_scheduled_ = false;
       return;
     }
-    if (!std::exchange(request->has_left_queue, true) &&
-        executor_.GetTime() - request->arrival_time > kMaxQueueTime) {
+    if (!std::exchange(request->has_left_queue, true) && now - request->arrival_time > kMaxQueueTime) {
       request->done(MakeError(ErrorCode::kUnavailable, "job {} has more metadata requests than its share",
                               request->context.job));
       continue;
     }
     state_.SetDeferring(request->context.is_background);
-    ExecuteRequest(std::move(request));
+    ExecuteRequest(std::move(request), now);
     state_.SetDeferring(false);
   }
   // Unlike Post, a timer lets the event loop poll its sockets first.
   executor_.ScheduleAfter(0s, lifetime_.Guard([this] { ExecuteRequests(); }));
 }
 
-void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request) {
+void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request, TimePoint now) {
   const Route& route = *FindRoute(request->message.type);
   Transaction transaction(state_, /*may_block=*/request->prefetch_count >= kMaxPrefetchesPerRequest);
   Operation operation{transaction,
@@ -260,7 +260,7 @@ void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request) {
                       options_.sign_capability,
                       request->credentials};
   operation.clock_offset = report_clock_.GetOffset();
-  operation.may_wait = executor_.GetTime() - request->arrival_time < kMaxBlockedTime;
+  operation.may_wait = now - request->arrival_time < kMaxBlockedTime;
   leases_.BeginRequest(route.scope, request->context.id);
   Result<std::string> body = route.is_mutation ? ExecuteMutation(operation, route, request->message)
                                                : route.execute(*this, operation, request->message.body);

@@ -76,7 +76,7 @@ class Leader {
   Result<void> Admit(ClientRequest& request);
   void ScheduleExecution();
   void ExecuteRequests();
-  void ExecuteRequest(std::unique_ptr<ClientRequest> request);
+  void ExecuteRequest(std::unique_ptr<ClientRequest> request, TimePoint now);
   Result<std::string> ExecuteMutation(Operation& operation, const Route& route, const Message& message);
   void PrefetchAndRetry(std::unique_ptr<ClientRequest> request, const std::vector<std::string>& keys);
   void ResumeBlockedRequests(FileId file);

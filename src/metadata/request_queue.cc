@@ -16,6 +16,19 @@ constexpr size_t kAccountUpdateCost = 8192;
 // Tags are then rebased, so that a double can still add the smallest step to them.
 constexpr double kMaxVirtualTime = 1e8;
 
+// The requests of a long queue have left the CPU's cache by the time of their turn.
+void PrefetchRequests(const std::deque<std::unique_ptr<ClientRequest>>& requests) {
+  const auto prefetch_bytes = [](const void* address, size_t size) {
+    constexpr size_t kLineSize = 64;
+    for (size_t offset = 0; offset < std::min(size, sizeof(ClientRequest)); offset += kLineSize)
+      __builtin_prefetch(static_cast<const char*>(address) + offset);
+  };
+  if (requests.size() < 2) return;
+  prefetch_bytes(requests[1].get(), sizeof(ClientRequest));
+  prefetch_bytes(requests[0]->message.body.data(), requests[0]->message.body.size());
+  __builtin_prefetch(requests[0]->context.job.data());
+}
+
 }  // namespace
 
 void RequestQueue::SetJobTable(const JobTable& table) {
@@ -70,6 +83,7 @@ std::unique_ptr<ClientRequest> RequestQueue::Pop() {
     if (HasFilledBatch(queue)) continue;  // Until StartNextBatch.
     std::unique_ptr<ClientRequest> request = std::move(queue.requests.front());
     queue.requests.pop_front();
+    PrefetchRequests(queue.requests);
     queue.queued_bytes -= request->message.body.size() + kRequestOverhead;
     byte_count_ -= request->message.body.size() + kRequestOverhead;
     virtual_time_ = queue.tag;

@@ -21,7 +21,7 @@ ClusterMapUpdate SelectChanges(const ClusterMap& map, uint64_t known_version, co
     if (page == kCodeSetPage || page <= map.groups.size() / kGroupsPerPage)
       is_page_known.emplace(page, index < selection.known_page_count);
   }
-  for (const auto [page, is_known] : is_page_known) {
+  for (const auto& [page, is_known] : is_page_known) {
     const uint64_t begin = uint64_t{page} * kGroupsPerPage;
     for (uint64_t id = begin; id < std::min<uint64_t>(begin + kGroupsPerPage, map.groups.size()); ++id) {
       if (!is_known || is_newer(map.groups[id])) update.groups.push_back(map.groups[id]);
