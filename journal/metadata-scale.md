@@ -1,76 +1,91 @@
 # The metadata leader on thousands of disks
 
-All figures are single runs on a 32-core machine that other work kept busy, so they are indications. Three real metadata servers and etcd
-members ran on tmpfs, with 64 simulated storage servers in shards of six disks. `metadata_benchmark --disks-per-server 24 --phases allocate large silence wipe`
-makes the same loads, but its simulated servers share one copy of the map, which hides the third problem below.
+All figures are single runs on a 32-core machine with a load average of 60 to 120, at real-time priority, so they are indications. Three real metadata servers and etcd
+members ran on tmpfs without authentication. `metadata_benchmark --disks-per-server 24 --requests 512 --phases groups allocate shared silence` makes the loads.
+Its 64 simulated storage servers share one copy of the map, report neither groups nor load, and never finish a repair. [Opens for reading](unlogged-opens.md) have their own page.
 
-## Allocation (built, not merged)
-
-The design below is not in this release, because `repair_model 96 512 50 20` left the disks 24% to 99.8% full instead of 78% to 81%, and a disk with
-1 to 5 partners instead of 20. A plan of its own for each widening did not help, nor did ignoring the load in that plan. The cause is unknown.
+## Allocation
 
 Every file over 1 MiB was planned over every pair of disks, which takes about 2 us for each disk, and stored a layout of all pairs.
 Each plan also took another matching, so the first files created all possible groups.
 
-| Create, allocate and close, 512 in flight | Today | With this design |
+| Create, allocate and close of 128,000 files | Before | Now |
 | --- | --- | --- |
-| 1,536 disks | 325/s; 23,808 groups | 18,630/s; 128,000 files in 6.9 s; 4,608 groups |
-| 5,760 disks | None in 16 s, and elections | 12,309 and 12,018/s; 128,000 files in 10.4 and 10.7 s |
+| 1,536 disks, empty; with all 23,808 groups | 325/s | 20,594/s; 19,238/s |
+| 5,760 disks, empty; with all 89,280 groups | None in 16 s, and elections | 17,793/s; 15,320 and 16,244/s |
+| The same, empty, with 128 flash drives that get all new files | | 17,473 and 18,034/s |
+| 5,760 disks, empty, files of 312 MiB, which need a second allocation of 64 groups | | 10,691/s |
+| 5,760 disks with 2,790 groups under repair, and 1,024 requests in flight | | 11,994/s |
+| 192 disks; 576 | | 20,061/s; 19,982/s |
 
-- A `PlacementTable` is one full placement, kept for 100 us for each disk or until a disk's state changes. Segments draw groups from it
-  along a golden-ratio sequence, so any run of files is spread in proportion to the weights.
-- Segment 1 starts on 8 groups, and widens to 64 and then to all (`protocol/progressive_layout.h`). Wide segments still get a plan of their own
-  while those take under 5% of the leader's time, so a large shared file is placed as before.
-- Up to 64 disks, segment 1 starts wide as before. Files with a `servers` constraint are still planned one by one.
+Two changes do that. They were not measured apart, because a draw of all pairs would still cost time for each.
 
-Options for the widening, of which only the last was built:
+- **Short segments.** From 130 disks on, segments end at 64 MiB, 2 GiB and 32 GiB, and have 8, 64 and 256 groups for each writer. A file with many writers therefore gets all pairs at once.
+  Full segments and files with constraints are planned as before, and so is everything on smaller clusters.
+- **A `PlacementTable`** is one full placement, kept for 200 us for each pair or until a disk changes. Segment 0 and the short segments draw from it.
+  It takes the next matching after 1 GiB for each pair, so a burst creates few groups, and a disk still gets its 31 partners.
 
-| Option | Objection |
+| Option for the widening | Objection |
 | --- | --- |
-| Short segments of growing size | Every user of `GetSegmentIndex` would need two geometries, because stored files keep theirs |
-| The mover finds narrow segments by its polls | It polls a random disk twice a second, so it would find 8 groups among 768 after a minute |
-| The client sends a hint and keeps writing | Ranks with regions would each begin a unit first. A move keeps at most 256 ranges, so most of the file could stay on 8 groups |
-| A write beyond the limit waits for the move | It costs two commits and a round of seals, twice in a file's life, and needs the leader |
+| A write beyond a limit waits for a move. This was built first, and reached 18,630/s | Two commits and a round of seals, twice in a file's life. `repair_model 96 512 50 20` left disks 24% to 99.8% full and one with 1 to 5 partners, so it was dropped |
+| The mover finds narrow segments by its polls | It would find 8 groups among 768 after a minute |
+| The client sends a hint and keeps writing | Ranks with regions would each begin a unit first, so most of the file could stay on 8 groups |
+| **Short segments of growing size** | We feared that every user of `GetSegmentIndex` would need two geometries. But with one bit of `segment_size` for each end, a stored power of two means what it did, and few places divided by it |
 
-A failed widening delays a write once. The mover's reviews then repeat it.
+The first table drew its pairs in laps, which covers one matching exactly. But a new matching begins another lap, so each disk got a random part of the draws. The uneven disks of the dropped
+design probably had the same cause. The table now keeps a tag for each disk across matchings, as a fair queue does.
 
-`workload_model`, 5 s of virtual time, reference disks, MiB/s:
-
-| Writers | Disks | Before | After |
+| `repair_model 192 512 50 40` | Disks are full | Partners of disk 0 | Repair |
 | --- | --- | --- | --- |
-| One, blocking, 4 MiB | 192 | 410 | 409 |
-| One, 8 writes of 4 MiB in flight | 192 | 3,204 | 3,277; slowest write 57 ms instead of 24 |
-| 125 interleaved in one file, 64 KiB | 96 | 5,763 | 5,771 |
-| 125 with regions of one file, 1 MiB | 96 | 5,258 | 5,237 |
-| 125 with a file each | 96 | 4,990 | 5,370 |
-| 8 with a file each | 96 | 4,624 | 4,760 |
+| Every file on all pairs | 78.3% to 81.2% | 31 | 0.4 s |
+| Laps | 61.3% to 99.6% | 26 | 0.6 s |
+| **Tags** | 76.2% to 83.5% | 24 | 0.6 s |
 
-The size of a disk's index was not measured. A file of 64 MiB would have objects of 8 MiB instead of 1 MiB. A wide layout still stores all of its groups.
+One object is 2.4% of such a disk. `LargeClusterTest` requires 31 partners and at most 15% between the disks for 8,000 files of mixed sizes.
+
+| `workload_model`, 192 reference disks, 4 s, MiB/s | Before | Now |
+| --- | --- | --- |
+| 250 writers interleaved in one file, 256 KiB | 7,267 | 7,241 |
+| 250 with regions of one file, 1 MiB | 8,032 | 8,033 |
+| 250 with a file each | 7,998 | 8,263 |
+| One, with 8 writes of 4 MiB in flight | 3,090; slowest write 27 ms | 2,989; 56 ms |
+
+The size of a disk's index was only calculated. Files of 16 MiB to 1 GiB, log-uniform, have objects of 5.3 MiB on average instead of 1.0, which gives about 0.8 GiB for 20 TB. That misses the target of 0.5.
+A wide layout still stores all of its groups, and a table ignores the stalls of single jobs.
 
 ## A silent server
 
 For each of its groups, the controller compared every disk of the cluster. During the repair it then checked every group against the disks'
-reports 20 times a second, and each change rebuilt the index of all groups.
+reports 20 times a second, and each change rebuilt the index of all groups. With 37,000 to 54,000 degraded groups, opens took up to 1.3 s.
 
-- A choice stops after 64 suitable disks, from a position that depends on the group. Former holders are always compared.
-  If few disks are suitable, as in a nearly full cluster, it still reads all of them.
-- `MapPlanner::IsQuiet` skips unaffected groups by a summary of the disks. That scan is still linear in the groups.
-- Each change still rebuilds the index of `GroupSelector`. The incremental one is part of the unmerged design.
+| Slowest open with 5,760 disks | Groups | |
+| --- | --- | --- |
+| At first | 28,800 | 149 ms |
+| A choice stops after 64 suitable disks, and `GroupFilter::IsQuiet` skips unaffected groups | 89,280 | 53 ms |
+| `GroupSelector` indexes only the changed groups, and a step plans at most 1,024 groups with a failed member and 1,024 others | 89,280 | 34 and 29 ms |
+| The same with 576 disks | 8,928 | 5 ms |
 
-The target of 50 ms is not confirmed. With 28,800 groups, the stall was 149 ms before; with the unmerged design and only 5,760 groups it was 23 ms.
-Two runs with 85,000 groups were invalid: simulated disks were counted as down while the groups were created, by the fault of either the leader or the
-single thread that simulated them. With 37,000 to 54,000 degraded groups, opens then took 0.2 to 0.5 s and up to 1.3 s, so the controller needs bounded steps.
+The 2,790 groups of such a server now fail over in three steps, so the last ones 100 ms later. The step in which a disk returns with old copies or an old image is not bounded,
+because only that step knows it; it was not measured. The scan for affected groups is still linear in all groups.
+
+## A client's map
+
+A client already got only the changes after its first map. But that had 10.5 MB on 5,760 disks, of which 3 MB are code sets.
+Compression would have left it linear in the groups. A client now begins with the disks, 2,048 groups and 1,024 code sets, which are 0.96 MB (0.48 of 2.8 on 1,536 disks, and 0.37 of 1.05 on 576), and the leader encodes that once for all.
+It asks a storage shard for each further page of 64 groups that a layout names, and for all code sets at its first read of migrated data. Updates cover only its pages.
+A small cluster's map is whole from the start, so nothing changes there.
+
+A reply is discarded if a page has arrived since its request, because the new version would pass that page's changes. The groups outside the pages are placeholders, so they still take memory.
 
 ## Large changes of the map
 
-With the unmerged design, allocation on 5,760 disks still reached only 1,242/s, and the leader stalled for 25 s. The cause was not placement. The default code table is 3 MB,
+With the first design, allocation on 5,760 disks still reached only 1,242/s, and the leader stalled for 25 s. The cause was not placement. The default code table is 3 MB,
 and the leader copied and encoded it for each heartbeat of 960 shards. The replies came after their timeout, so the shards asked again.
 
 1. Encoding each update once ended the elections, but not the loop: 1,173/s, with 1,008 disks counted as down. 960 replies are 2.9 GB.
 2. Heartbeat replies now carry updates of over 64 KiB at 512 MiB/s in all. The other replies leave the update out, so liveness and fences do not wait.
 
-So that table needs about 6 s to reach all shards. `GetClusterMapRequest` is not paced, and each shard and client still gets all groups.
-Sending a shard only its own groups would remove the cause.
+So that table needs about 6 s to reach all shards. Each shard still gets all groups; sending it only its own would remove the cause.
 
 ## A wiped follower
 
@@ -83,5 +98,4 @@ and replaces its database by a rename that a restart completes. Backups still us
 
 ## Not done
 
-A read-only open and its close are still two log commits. `handle_count` guards deletion, and also the notices and the release of contents leases, `ETXTBSY`, purges and
-the reachability of unlinked files, so each of those needs another source first.
+The rates were not measured with 50 million files stored, and nothing is extrapolated to a billion.

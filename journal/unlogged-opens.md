@@ -35,3 +35,20 @@ A client that stays alive but never acknowledges is evicted after 10 minutes.
 A user without the cluster key may reach a file by id only through a name or a handle. If neither is on record and the session may have an unlogged handle, the request waits for a recall.
 
 `UnloggedOpenTest` removes files under 32 readers, with elections, lost and late messages, pauses, crashes and an expiry. It detects a client that acknowledges without replacing its handles.
+
+## Measurements
+
+`metadata_benchmark --disks-per-server 24 --phases shared`: 4,000 connections each open 1,000 empty files by a path of two components. Single runs as in [metadata-scale.md](metadata-scale.md).
+They take no leases and make no lookups, as a mount would, and no capability is signed.
+
+| | 4 million opens | Leader's thread for each | p99 of another job's create, allocate and close |
+| --- | --- | --- | --- |
+| Unlogged opens | 88,000/s, so 45 s | 8.1 us | 183 ms |
+| Three network threads instead of one, and a hash index of the sessions | 32.0 s | 7.9 us | 31 ms |
+| Slices of 150 us instead of 400 | 35.2 s; 99,000/s in a run that other work disturbed | 8.7 us; 9.8 | 13 ms; 14 |
+| The same with 400 connections, so a tenth of the opens | 3.7 s | 8.8 us | 12 ms |
+
+The one network thread needed 11 us for the system calls of a request. So the backlog was in the sockets, in order of arrival, and the leader's fair queue was empty.
+With three, the backlog reaches that queue, and the other job waits only for the turns of the event loop that its commits need. The shorter slices add about 3% of wake-ups.
+
+**The target of 30 s is missed** on this busy machine. The leader's thread is now the limit: a third of it resolves the path, mostly by decoding and moving three inodes, and 8% reads clocks.
