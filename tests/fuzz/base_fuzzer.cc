@@ -26,7 +26,8 @@ void CheckBase(const BaseRecord& base) {
 void CheckRecords(std::string_view bytes) {
   if (const auto chunk = Decode<ChunkDescription>(bytes); chunk && ValidateChunkDescription(*chunk))
     CheckBase(chunk->base);
-  if (const auto attempt = Decode<AttemptRecord>(bytes); attempt && ValidateAttempt(*attempt, kGiB))
+  if (const auto attempt = Decode<AttemptRecord>(bytes);
+      attempt && ValidateAttempt(*attempt, SegmentSize{kGiB}))
     CheckBase(attempt->base);
   if (const auto segment = Decode<SegmentBases>(bytes); segment && ValidateSegmentBases(*segment))
     std::ranges::for_each(segment->bases, CheckBase);
