@@ -14,6 +14,7 @@ sqlite:  8 processes on two mounts insert rows, with the default busy timeout.
 """
 import argparse
 import io
+import itertools
 import multiprocessing
 import os
 import shutil
@@ -60,8 +61,9 @@ xarray.open_mfdataset(paths) if importlib.util.find_spec("dask") else list(map(x
 
 
 class Benchmark:
-    def __init__(self, directory: Path, scale: float, rank_count: int) -> None:
-        self.directory, self.scale, self.rank_count = directory, scale, rank_count
+    def __init__(self, directory: Path, scale: float, rank_count: int, mount_count: int) -> None:
+        self.directory, self.scale = directory, scale
+        self.rank_count, self.mount_count = rank_count, mount_count
         self.root = directory / "mount"
 
     @contextmanager
@@ -145,24 +147,25 @@ class Benchmark:
         with self.mount() as root, self.measure(f"tar x of {entry_count:,} files", entry_count):
             run_command("tar", "x", "--no-same-owner", "--no-same-permissions", "-f", path, "-C", root)
 
-    def measure_phases(self, label: str, directories: list[Path], file_count: int, *steps: Any) -> None:
-        for step in steps:
-            with self.measure(f"{label}: {step.__name__}", file_count * len(directories)):
-                run_ranks(step, directories, file_count)
+    def measure_ranks(self, names: list[str], file_count: int, *steps: Any) -> None:
+        """Each rank uses the directory with its index in `names`. The counts are those of the first mount."""
+        with ExitStack() as stack:
+            roots = [stack.enter_context(self.mount())]
+            roots += [stack.enter_context(self.mount(str(index))) for index in range(1, self.mount_count)]
+            directories = [root / name for root, name in zip(itertools.cycle(roots), names)]
+            for directory in directories:
+                directory.mkdir(exist_ok=True)
+            for step in steps:
+                with self.measure(f"{step.__name__}, {len(set(names))} directories", file_count * len(names)):
+                    run_ranks(step, directories, file_count)
 
     def measure_mdtest(self) -> None:
-        with self.mount() as root:
-            directories = [root / f"rank{rank}" for rank in range(self.rank_count)]
-            for directory in directories:
-                directory.mkdir()
-            file_count = round(1000 * self.scale)
-            self.measure_phases("mdtest", directories, file_count, create_files, stat_files, remove_files)
+        names = [f"rank{rank}" for rank in range(self.rank_count)]
+        self.measure_ranks(names, round(1000 * self.scale), create_files, stat_files, remove_files)
 
     def measure_hard(self) -> None:
-        with self.mount() as root:
-            (root / "hard").mkdir()
-            directories, file_count = [root / "hard"] * self.rank_count, round(200 * self.scale)
-            self.measure_phases("hard", directories, file_count, write_files, stat_files, remove_files)
+        names = ["hard"] * self.rank_count
+        self.measure_ranks(names, round(200 * self.scale), write_files, stat_files, remove_files)
 
     def measure_stat(self) -> None:
         file_count, pass_count = 1000, round(500 * self.scale)
@@ -186,7 +189,7 @@ class Benchmark:
                     run_command("env", f"FAIRFS_WRITE_BEHIND={size}", *command)
 
     def measure_sqlite(self) -> None:
-        row_count = round(25 * self.scale)
+        row_count = 25
         with self.mount() as first, self.mount("second") as second:
             with closing(sqlite3.connect(first / "db")) as connection:
                 connection.execute("CREATE TABLE results(payload)")
@@ -292,6 +295,7 @@ def main() -> None:
     parser.add_argument("--rows", nargs="+", choices=rows, default=rows)
     parser.add_argument("--scale", type=float, default=1, help="multiplies the file counts")
     parser.add_argument("--ranks", type=int, default=RANK_COUNT, help="of the rows mdtest and hard")
+    parser.add_argument("--mounts", type=int, default=1, help="among which those ranks are divided")
     parser.add_argument("--flash", action="store_true", help="adds a modelled flash drive to each server")
     arguments = parser.parse_args()
     with ExitStack() as stack:
@@ -303,7 +307,7 @@ def main() -> None:
             options += ["--flash-per-server", "1", "--flash-size", "1GiB"]
         run_command(PROGRAM, "cluster", "up", "--dir", directory, *options)
         os.environ["FAIRFS_CONFIG"] = str(directory / "cluster.toml")
-        benchmark = Benchmark(directory, arguments.scale, arguments.ranks)
+        benchmark = Benchmark(directory, arguments.scale, arguments.ranks, arguments.mounts)
         for row in arguments.rows:
             getattr(benchmark, f"measure_{row}")()
 

@@ -176,6 +176,13 @@ void DirectoryTracker::VerifyLocation(const FileAttributes& attributes, Task don
   const auto entry = names_.find(directory);
   if (entry == names_.end()) return RelocateMoved(directory, std::move(done));
   const Name name = entry->second;
+  // A directory that other clients keep changing has no lease, so each lookup would wait for their commits.
+  // Its change time stays unverified, because the notice of a move may be on its way.
+  if (const std::shared_ptr<CachedInode> parent = metadata_.Find(name.first);
+      parent && !metadata_.Find(directory)) {
+    const auto cached = parent->names.find(name.second);
+    if (cached != parent->names.end() && cached->second == directory) return done();
+  }
   metadata_.LookUp(GetDaemonCaller(), name.first, name.second,
                    [this, directory, done = std::move(done)](const Result<FileAttributes>& found) mutable {
                      if (!found || found->inode != directory.value)
