@@ -113,6 +113,35 @@ TEST_F(LeaseTest, ContendedInodeIsNotLeasedUntilChangesStop) {
   EXPECT_EQ(CountGrantedInodeLeases(second), 2);
 }
 
+TEST_F(LeaseTest, LookupInBusyDirectorySeesEachAcknowledgedChangeAndWaitsForNoCommit) {
+  constexpr uint64_t kChangeCount = 40;
+  CountGrantedInodeLeases(second);
+  log.options().delay = 20ms;
+  uint64_t acknowledged_count = 0;
+  // Each commit then finds a later write of the directory.
+  for (uint64_t index = 0; index < kChangeCount; ++index) {
+    executor.ScheduleAfter(index * 15ms, [&, index] {
+      first.core.CallMetadata(
+          MakeNodeRequest{.path = {.path = std::to_string(index)}, .type = FileType::kDirectory}, {},
+          [&](const Result<FileAttributes>& made) { acknowledged_count += made ? 1 : 0; });
+    });
+  }
+  ASSERT_TRUE(executor.RunUntil([&] { return acknowledged_count != 0; }));
+  while (acknowledged_count < kChangeCount) {
+    const uint64_t expected_count = acknowledged_count;
+    const TimePoint start_time = executor.GetTime();
+    const LookUpReply reply = Call(second, LookUpRequest{.epoch = leases.CreateTicket().epoch,
+                                                         .base = kRootDirectory,
+                                                         .name = std::to_string(expected_count - 1)})
+                                  .value();
+    ASSERT_LT(executor.GetTime() - start_time, log.options().delay);
+    ASSERT_TRUE(reply.entry);
+    ASSERT_GE(reply.base.size, 1 + expected_count);
+    executor.RunFor(1ms);
+    ASSERT_LE(reply.base.size, 1 + acknowledged_count);
+  }
+}
+
 TEST_F(LeaseTest, IsolatedHolderExpiresBeforeChangeIsAcknowledged) {
   CountGrantedInodeLeases(second);
   isolated_hosts.insert("second");

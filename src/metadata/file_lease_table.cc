@@ -231,15 +231,24 @@ Result<DrainWritesReply> FileLeaseTable::Execute(Operation& operation, const Dra
 Result<LookUpReply> FileLeaseTable::Execute(Operation& operation, const LookUpRequest& request) {
   if (request.name.find('/') != std::string::npos || request.name == "." || request.name == "..")
     return MakeError(ErrorCode::kInvalidArgument, "'{}' is not the name of a directory entry", request.name);
-  const Result<ResolvedPath> path =
-      ResolvePath(operation, {request.base, request.name}, LastComponent::kNoFollow);
+  // A busy directory always has uncommitted writes, and gets no lease anyway.
+  operation.transaction.SetReadsCommittedState(IsContended(request.base));
+  const PathReference reference{request.base, request.name};
+  Result<ResolvedPath> path = ResolvePath(operation, reference, LastComponent::kNoFollow);
+  // The old owner of a file must not follow a kOwnerChanged notice, which precedes its commit.
+  if (operation.transaction.has_skipped_write() && path && path->inode && !path->inode->IsDirectory()) {
+    operation.transaction.SetReadsCommittedState(false);
+    path = ResolvePath(operation, reference, LastComponent::kNoFollow);
+  }
   if (!path) return ForwardError(path);
   const std::optional<Inode>& inode = path->inode;
   if (inode) FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
   const bool has_entry = inode && !request.name.empty();
   const Inode& base = inode && !has_entry ? *inode : path->directory;
   LookUpReply reply{.base = base.GetAttributes()};
-  LeaseHolder* holder = FindHolder(operation, request.epoch);
+  // The notices of a skipped write have been sent already.
+  LeaseHolder* holder =
+      operation.transaction.has_skipped_write() ? nullptr : FindHolder(operation, request.epoch);
   GrantInodeLease(holder, base, reply.leases);
   if (has_entry) {
     reply.entry = inode->GetAttributes();
@@ -366,9 +375,9 @@ void FileLeaseTable::AddLease(LeaseHolder& holder, const Inode& inode, LeaseKind
 
 void FileLeaseTable::GrantInodeLease(LeaseHolder* holder, const Inode& inode, InodeLeases& leases) {
   const FileId id = inode.GetId();
-  if (holder == nullptr || !holder->is_caching || inode.is_truncating || contended_files_[0].contains(id) ||
-      contended_files_[1].contains(id) || holder->files.size() >= kMaxLeaseCountPerHolder ||
-      lease_count_ >= kMaxLeaseCount || !holders_.MayLeaseInodes(*holder)) {
+  if (holder == nullptr || !holder->is_caching || inode.is_truncating || IsContended(id) ||
+      holder->files.size() >= kMaxLeaseCountPerHolder || lease_count_ >= kMaxLeaseCount ||
+      !holders_.MayLeaseInodes(*holder)) {
     return;
   }
   if (leases.files.empty()) leases.grant_number = ++last_grant_number_;

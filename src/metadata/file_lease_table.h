@@ -92,6 +92,9 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   LeaseHolder* FindHolder(Operation& operation, LeaseEpoch epoch);
   Lease* FindLease(LeaseHolder& holder, FileId id, LeaseKind kind);
   bool HasOtherHolder(FileId id, LeaseKind kind);
+  bool IsContended(FileId id) const {
+    return contended_files_[0].contains(id) || contended_files_[1].contains(id);
+  }
   bool MayHaveUnknownWriter(const Inode& inode);
   // Whether a writable handle belongs to a client that has not listed itself in its present registration,
   // and whose writes may still take effect. Starts the fences that end that.

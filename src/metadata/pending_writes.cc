@@ -37,13 +37,19 @@ void PendingWrites::Add(const HashedKey& hashed_key, std::optional<std::string_v
   if (slot == latest_writes_.end()) {
     latest_writes_.insert(Slot{write});
   } else {
-    slot->write = write;
+    const PendingWrite* previous = std::exchange(slot->write, write);
+    const bool is_same_batch = previous->batch == batch_number;
+    write->earlier = is_same_batch ? previous->earlier : previous;
+    write->earlier_batch = is_same_batch ? previous->earlier_batch : previous->batch;
   }
 }
 
-const PendingWrite* PendingWrites::Find(const HashedKey& key) const {
+const PendingWrite* PendingWrites::Find(const HashedKey& key, uint64_t max_batch) const {
   const auto slot = latest_writes_.find(key);
-  return slot == latest_writes_.end() ? nullptr : slot->write;
+  const PendingWrite* write = slot == latest_writes_.end() ? nullptr : slot->write;
+  while (write != nullptr && write->batch > max_batch)
+    write = write->earlier_batch < first_batch_ ? nullptr : write->earlier;
+  return write;
 }
 
 std::vector<const PendingWrite*> PendingWrites::FindRange(const KeyRange& range) {

@@ -15,6 +15,10 @@ struct PendingWrite {
   HashedKey key;
   std::optional<std::string_view> value;  // Absent for a deletion.
   uint64_t batch = 0;
+  // The key's last write in an earlier batch. It is freed with `earlier_batch`, which is zero if there is
+  // none.
+  const PendingWrite* earlier = nullptr;
+  uint64_t earlier_batch = 0;
   bool is_latest = true;    // No later write has the same key.
   bool is_ordered = false;  // Is in the index for ranges.
 };
@@ -29,8 +33,8 @@ class PendingWrites {
   void Add(const HashedKey& hashed_key, std::optional<std::string_view> value);
   // Starts to load the index slot of `key` into the CPU cache.
   void PrefetchSlot(const HashedKey& key) const { latest_writes_.prefetch(key); }
-  // Returns the latest write of `key`, or nullptr.
-  const PendingWrite* Find(const HashedKey& key) const;
+  // Returns the latest write of `key` in the batches up to `max_batch`, or nullptr.
+  const PendingWrite* Find(const HashedKey& key, uint64_t max_batch = UINT64_MAX) const;
   // Returns the latest writes in `range`, whose table must have IsScanned.
   std::vector<const PendingWrite*> FindRange(const KeyRange& range);
 

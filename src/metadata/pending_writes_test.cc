@@ -49,5 +49,21 @@ TEST(PendingWritesTest, AgreesWithAReferenceModel) {
   }
 }
 
+TEST(PendingWritesTest, FindsTheLastWriteUpToABatch) {
+  PendingWrites writes;
+  const std::string bytes = MakeKey(Table::kEntry, 1);
+  const HashedKey key = HashKey(bytes);
+  for (const char* value : {"first", "one"}) writes.Add(key, value);
+  writes.OpenNextBatch();
+  writes.OpenNextBatch();
+  for (const char* value : {"third", "three"}) writes.Add(key, value);
+  writes.Add(key, std::nullopt);
+  EXPECT_EQ(writes.Find(key, 0), nullptr);
+  EXPECT_EQ(writes.Find(key, 2)->value, "one");
+  EXPECT_EQ(writes.Find(key, 3)->value, std::nullopt);
+  writes.RemoveOldestBatch();
+  EXPECT_EQ(writes.Find(key, 2), nullptr);
+}
+
 }  // namespace
 }  // namespace fairfs

@@ -30,10 +30,11 @@ SpeculativeState::SpeculativeState(Executor& executor, LogReplica& replica, KeyV
   lifetime_.SchedulePeriodically(executor_, kLeaderLeaseRenewalInterval, [this] { ScheduleAppend(); });
 }
 
-Result<std::optional<ValueView>> SpeculativeState::Get(std::string_view key, bool may_block) {
+Result<std::optional<ValueView>> SpeculativeState::Get(std::string_view key, bool may_block,
+                                                       uint64_t max_batch) {
   if (read_observer_) read_observer_(key);
   const HashedKey hashed_key = HashKey(key);
-  if (const PendingWrite* write = pending_writes_.Find(hashed_key))
+  if (const PendingWrite* write = pending_writes_.Find(hashed_key, max_batch))
     return ValueView{write->value, write->batch};
   if (std::optional<ValueView> cached = cache_.Find(hashed_key); cached || !may_block) return cached;
   Result<std::optional<std::string>> value = store_.Get(key);
@@ -183,9 +184,8 @@ void SpeculativeState::AppendOpenBatch() {
 void SpeculativeState::RetireBatch() {
   const Batch& batch = batches_.front();
   const std::vector<PendingWrite*>& writes = pending_writes_.GetWrites(batch.number);
-  const auto is_cached = [](const PendingWrite& write) {
-    return write.is_latest && IsCached(GetTable(write.key.bytes));
-  };
+  // A read of the committed state also needs the writes that a later batch replaces.
+  const auto is_cached = [](const PendingWrite& write) { return IsCached(GetTable(write.key.bytes)); };
   for (size_t index = 0; index < writes.size(); ++index) {
     const PendingWrite& later_write = *writes[std::min(index + kCpuPrefetchDistance, writes.size() - 1)];
     if (is_cached(later_write)) cache_.PrefetchBucket(later_write.key);

@@ -35,12 +35,13 @@ class SpeculativeState {
 
   Executor& executor() { return executor_; }
   uint64_t GetOpenBatch() const { return batches_.back().number; }
+  uint64_t committed_batch() const { return committed_batch_; }
   // The bytes of the batches that have not reached the store.
   size_t GetPendingBytes() const { return pending_bytes_; }
 
   // Returns nullopt if the value is only in the store and `may_block` is false. The view is valid until
-  // the next call.
-  Result<std::optional<ValueView>> Get(std::string_view key, bool may_block);
+  // the next call. It omits the batches after `max_batch`, which must not be below committed_batch().
+  Result<std::optional<ValueView>> Get(std::string_view key, bool may_block, uint64_t max_batch = UINT64_MAX);
   // Reads `key` in the background, so that a later Get is unlikely to block, and then runs `done`.
   void Prefetch(std::string key, Task done);
   // `writes` overrides all batches. Raises `required_batch` to the last batch that changed the range.
@@ -95,7 +96,7 @@ class SpeculativeState {
   CommitObserver merge_observer_;
   absl::AnyInvocable<void(std::string_view)> read_observer_;
   PendingWrites pending_writes_;                // Has the same batches as `batches_`.
-  ValueCache cache_;                            // Out of date for the keys in `pending_writes_`.
+  ValueCache cache_;                            // May lack the writes in `pending_writes_`.
   std::optional<std::string> last_read_value_;  // Backs the result of a blocking Get.
   PrefetchBatch next_prefetch_;
 

@@ -20,8 +20,13 @@ std::optional<std::string_view> Transaction::GetValue(std::string_view key) {
       std::find_if(writes_.rbegin(), end, [&](const auto& write) { return write.first == key; });
   if (change != end) return change->second;
   const Table table = GetTable(key);
-  const Result<std::optional<ValueView>> found =
+  Result<std::optional<ValueView>> found =
       state_.Get(key, may_block_ || (table != Table::kInode && table != Table::kEntry));
+  if (reads_committed_state_ && found && *found && (*found)->batch > state_.committed_batch()) {
+    has_skipped_write_ = true;
+    // The writer has usually just read the key into the cache.
+    found = state_.Get(key, /*may_block=*/true, state_.committed_batch());
+  }
   if (!found) {
     AbortOnDamage(found.error());
     return std::nullopt;

@@ -39,6 +39,13 @@ class Transaction {
   void DependOnOpenBatch() { required_batch_ = state_.GetOpenBatch(); }
   void DependOnBatch(uint64_t batch) { required_batch_ = std::max(required_batch_, batch); }
   void AllowBlocking() { may_block_ = true; }
+  // For a transaction that neither scans nor writes. It then sees no uncommitted write, which no client has
+  // seen either, and so waits for no commit.
+  void SetReadsCommittedState(bool is_enabled) {
+    reads_committed_state_ = is_enabled;
+    has_skipped_write_ = false;
+  }
+  bool has_skipped_write() const { return has_skipped_write_; }
   // Aborts unless all `keys` are in memory or blocking is allowed, so that they are prefetched in parallel.
   void Require(std::vector<std::string> keys);
 
@@ -93,6 +100,8 @@ class Transaction {
 
   SpeculativeState& state_;
   bool may_block_;
+  bool reads_committed_state_ = false;
+  bool has_skipped_write_ = false;
   const WallTime time_;
   WriteSet writes_;
   // Has the hashes of the keys of all but the last few writes, so that a read seldom searches a long
