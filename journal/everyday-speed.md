@@ -61,3 +61,47 @@ separate the leader's queues from the 8 cores being oversubscribed.
 The target needs 200,000 opens/s, so tuning cannot reach it. The design that could, which I did not build: a listing carries the layout
 and a read capability of each file without writers, a read-only open under the inode lease stays local, and the mount registers a handle
 only when it gets a notice or takes a lock. The leader must then keep a removed inode until its notices are acknowledged, also across an election.
+
+## With a flash pool
+
+`tools/everyday_benchmark.py --flash --ranks 16 --scale 0.5` on a 32-core virtual machine at a load average of 55 to 90, at real-time priority, three runs of each build in turn.
+conda-forge had no mdtest, so the ranks are Python processes that make its calls. The later build also has changes to the event loop and the metadata servers.
+
+| Work | Before | After |
+| --- | --- | --- |
+| Warm `stat` of 1,000 files (us) | 34, 36, 37 | 3.7, 4.0, 3.8 |
+| Second `import xarray`, as a multiple of local | 1.9, 1.8, 2.1 | 1.2, 1.6, 1.4 |
+| Classic NetCDF (MiB/s) | 13, 12, 11 | 39, 36, 36 |
+| The same with write-behind | 12, 11, 10 | 139, 128, 136 |
+| `tar x` (files/s) | 247, 230, 231 | 236, 265, 249 |
+| Creates in 16 directories; `stat` of them | 3,741, 3,649, 3,692; about 30,000 | 4,346, 4,691, 4,766; about 48,000 |
+| Creates with 3,901 bytes in one directory | 470, 430, 441 | 455, 473, 481 |
+| SQLite: transactions/s; errors in 200 | 24, 21, 21; 0, 0, 0 | 23, 22, 21; 0, 1, 1 |
+
+| Change | Its gain, in single runs |
+| --- | --- |
+| The only writer answers a read past the end from its lease. `ncgen` makes no other reads, so the rule that a read passes other buffered writes gained nothing here | NetCDF from 12 to 35 MiB/s, and from 11 to 113 with write-behind |
+| Three files of /proc stay open between writes | They were 17% of the mount's time. Not timed alone. A file of 128 MiB once reached 171 to 208 MiB/s |
+| [Kernel timeouts, and a cheaper open](kernel-timeouts.md) | `stat` and the import |
+| No unlock at a close after an unlock of the whole file | One of SQLite's 20 commits for each transaction, and no visible time |
+| A busy directory's name is checked in its parent's cache | With 16 mounts in one directory, 8.6 requests to the leader for each file became 7.0. 1,528/s became 1,587 and 1,739 |
+| A lookup in a contended directory reads the committed state | 2,844, 2,884 and 2,676/s. A file's attributes still wait for the commit, because an old owner must not follow the notice of a `chown` |
+
+The other rows are bound by the commit. In a trace of system calls it took 0.65 to 0.75 ms inside etcd, and 0.4 ms in gRPC and the switches between threads.
+
+| Work | Serial steps for each file | Limit at 1.3 ms |
+| --- | --- | --- |
+| `tar x` | The create, a write of 0.4 ms, the times | 330/s |
+| 16 ranks with a directory each | The running commit, and then its own | 6,150/s |
+| One directory on one mount | One commit under the kernel's lock of the directory, and often the rest of another | 770/s |
+| SQLite | 19 commits, of which 13 are locks | 40/s |
+
+SQLite gives up after 5 s of polling, and its backoff favours the worker that has waited least. The 200 transactions take 8.5 s, and the longest wait was 3.9 to 4.7 s in runs without an error.
+So the error is a matter of chance in both builds.
+
+Not built:
+
+- Locks in the leader's memory, which holders claim again after an election. That would remove two thirds of SQLite's commits.
+- A reply to a create before its commit, with a reserved file id. The kernel's next permission check, which is outside the directory's lock, would wait for the commit. A failed create would then be visible to inotify.
+- Two appends in flight, for the ranks with a directory each.
+- No commit for `fdatasync`. Other nodes would see an old modification time after it.

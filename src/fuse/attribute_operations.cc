@@ -69,7 +69,7 @@ void ScheduleLinkCheck(const KernelRequest& request, const std::shared_ptr<Kerne
     const Result<bool> is_link = IsInLinkCall(request.GetThreadId());
     if (!is_link && is_link.error().code == ErrorCode::kWouldBlock)
       return ScheduleLinkCheck(request, file, attributes, is_answered);
-    const bool is_cached = request.mount().files.timeouts().FindName(FileId{attributes.inode}) != nullptr;
+    const bool is_cached = request.mount().files.timeouts().MayFollowCachedEntry(FileId{attributes.inode});
     if (!is_link && (is_cached || request.walk().FollowsLinkLookups(attributes.inode)))
       return SchedulePossibleLinkReply(request, attributes, is_answered);
     if (!is_link || !*is_link) return;
@@ -170,12 +170,15 @@ void ReplyDirectoryAttributes(const KernelRequest& request, NodeId node, bool is
 }
 
 void LoadAndReplyAttributes(const KernelRequest& request, NodeId node, bool is_seek) {
-  LoadAttributes(request, GetFileId(node), [request, node, is_seek](Result<FileAttributes> attributes) {
+  const bool may_be_cached = request.mount().files.timeouts().MayFollowCachedEntry(GetFileId(node));
+  LoadAttributes(request, GetFileId(node), [=](Result<FileAttributes> attributes) {
     // The kernel checks the permissions of a directory before it follows "..".
     if (attributes && attributes->type == FileType::kDirectory)
       return ReplyDirectoryAttributes(request, node, is_seek, *attributes);
-    // The file may have been deleted since its lookup.
-    std::optional<FileAttributes> fallback = request.walk().FindLookupAttributes(node);
+    // The file may have been deleted since its lookup. With a cached entry, that may belong to an earlier
+    // call.
+    std::optional<FileAttributes> fallback =
+        may_be_cached ? std::nullopt : request.walk().FindLookupAttributes(node);
     if (!fallback) fallback = request.mount().directories.FindRemovedAttributes(GetFileId(node));
     if (!attributes && attributes.error().code == ErrorCode::kStaleHandle && fallback &&
         fallback->is_size_exact)

@@ -497,7 +497,7 @@ void CheckRemoteExecution(const KernelRequest& request, FileId file, Task done) 
   const std::shared_ptr<CachedInode> inode = mount.metadata.Find(file);
   const bool may_be_executable =
       inode ? IsExecutable(inode->attributes)
-            : mount.files.timeouts().FindName(file) != nullptr || request.walk().MayBeExecutable(file.value);
+            : mount.files.timeouts().MayFollowCachedEntry(file) || request.walk().MayBeExecutable(file.value);
   if (!may_be_executable) return done();
   SendExecutionCheck(request, file, /*is_for_execution=*/false, std::move(done));
 }

@@ -64,6 +64,7 @@ Duration KernelTimeouts::GrantEntry(uint32_t thread_id, const PathReference& nam
       directory.entries.try_emplace(name.path, file).first->second != file)
     return 0s;
   if (other == nullptr) names_[file] = name;
+  periods_[0].entry_files.insert(file);
   RecordRequest(thread_id);
   CollectReplies(directory, /*checks_threads=*/false);
   directory.replies.push_back(unapplied_replies_[thread_id] =
@@ -197,6 +198,11 @@ FileId KernelTimeouts::FindEntry(const PathReference& name) const {
 const PathReference* KernelTimeouts::FindName(FileId file) const {
   const auto name = names_.find(file);
   return name == names_.end() ? nullptr : &name->second;
+}
+
+bool KernelTimeouts::MayFollowCachedEntry(FileId file) const {
+  return names_.contains(file) || periods_[0].entry_files.contains(file) ||
+         periods_[1].entry_files.contains(file);
 }
 
 const PathReference* KernelTimeouts::FindRevokedName(FileId file) const {

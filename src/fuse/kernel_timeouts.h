@@ -66,6 +66,8 @@ class KernelTimeouts {
   const PathReference* FindName(FileId file) const;
   // Returns null unless the entry has also been revoked.
   const PathReference* FindRevokedName(FileId file) const;
+  // Whether a request that arrives now may follow such an entry, even one that has expired since.
+  bool MayFollowCachedEntry(FileId file) const;
   // They go on finding the present entries while the result exists.
   std::shared_ptr<void> PinEntries() const { return period_; }
 
@@ -89,6 +91,7 @@ class KernelTimeouts {
 
   struct Period {
     absl::flat_hash_set<FileId> files;
+    absl::flat_hash_set<FileId> entry_files;                               // They have got an entry timeout.
     absl::flat_hash_map<FileId, absl::flat_hash_set<FileId>> descendants;  // By ancestor.
   };
 
@@ -102,7 +105,7 @@ class KernelTimeouts {
 
   Executor& executor_;
   TimeoutControl& control_;
-  std::array<Period, 2> periods_;  // The attributes that were granted in this one and in the previous one.
+  std::array<Period, 2> periods_;  // This one and the previous one.
   std::map<FileId, Directory> directories_;
   absl::flat_hash_map<FileId, PathReference> names_;
   absl::flat_hash_map<uint32_t, std::shared_ptr<Reply>> unapplied_replies_;  // By thread.

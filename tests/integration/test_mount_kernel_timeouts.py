@@ -1,5 +1,6 @@
 """Names and attributes that the kernel serves without a request, beside changes and a paused mount."""
 import os
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -108,6 +109,23 @@ def test_cached_name_stays_usable_while_it_is_replaced(mounts: list[Path], scrip
             while not changes.done():
                 replaced.stat()
             changes.result()
+
+
+def test_stat_of_replaced_file_returns_no_attributes_of_earlier_call(mounts: list[Path]) -> None:
+    """An open with O_PATH makes a lookup and no getattr. The stat overlaps the rename."""
+    process_id, _ = find_mount_processes(mounts[0].parent)
+    with ThreadPoolExecutor(1) as pool:
+        for name in make_stable_directories(mounts, "printf 1 > f; printf 333 > new", 10):
+            path, directory = mounts[0] / name / "f", mounts[1] / name
+            os.close(os.open(path, os.O_PATH))
+            with open(directory / "f", "ab") as file:
+                file.write(b"2")
+            os.kill(process_id, signal.SIGSTOP)
+            threading.Timer(0.06, os.kill, (process_id, signal.SIGCONT)).start()
+            rename = pool.submit(os.rename, directory / "new", directory / "f")
+            time.sleep(0.04)
+            assert path.stat().st_size in (2, 3)
+            rename.result()
 
 
 @pytest.mark.parametrize("process_index", [0, 1], ids=["daemon", "agent"])
