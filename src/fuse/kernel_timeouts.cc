@@ -104,6 +104,7 @@ void KernelTimeouts::Revoke(FileId file) {
 
 void KernelTimeouts::RevokeAll() {
   std::vector<FileId> files;
+  files.reserve(directories_.size() + periods_[0].files.size() + periods_[1].files.size());
   for (const auto& [id, directory] : directories_) files.push_back(id);
   for (const Period& period : periods_) std::ranges::copy(period.files, std::back_inserter(files));
   std::ranges::sort(files);
