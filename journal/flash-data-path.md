@@ -1,5 +1,7 @@
 # The storage server's data path on flash
 
+[Partitions](flash-partitions.md) have since replaced the I/O and copy threads of this design.
+
 ## Problem
 
 125 blocking ranks must write 7,950 MiB/s in pieces of 64 KiB, with two copies on 8 flash drives. They got 1,720. That target is 127,000 writes

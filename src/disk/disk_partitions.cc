@@ -111,6 +111,7 @@ Result<std::vector<DiskPartition>> OpenPartitions(DiskFile file, uint32_t new_pa
   const DiskPartition whole = MakeSinglePartition(std::move(file));
   if (!label) return std::vector{whole};
   std::vector<DiskPartition> partitions;
+  partitions.reserve(label->partition_count);
   for (uint64_t index = 0; index < label->partition_count; ++index) {
     partitions.push_back(
         {whole.file, kFirstPartitionOffset + index * label->partition_size, label->partition_size});

@@ -42,6 +42,7 @@ class StorageServer {
     FAIRFS_RETURN_IF_ERROR(StopOnTerminationSignal(*main_loop_));
     for (uint32_t index = 0; index < server_.shard_count; ++index) shard_threads_.emplace_back();
     std::vector<std::jthread> threads;
+    threads.reserve(server_.shard_count);
     for (uint32_t index = 0; index < server_.shard_count; ++index)
       threads.emplace_back([this, index] { RunShard(index); });
     main_loop_->Run();
