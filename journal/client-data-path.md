@@ -69,7 +69,7 @@ A thread whose last call took under 400 us polls for the next result, unless two
 | The benchmark's ranks call `pwrite` in a loop. Each write used to be posted to a pool, which woke a second thread | Not measured alone |
 | I/O threads write the replies to direct writes, while the kernel's size is unbounded | 2,761 to 3,080 MiB/s |
 | The mount's threads poll for replies | 2,641 without, beside 2,774 and 2,940 with other thread limits |
-| `/proc/TID/syscall` stays open for 256 threads. Kernels with the io_uring defect need it for each write | The lookup took 13 us for each write before. Not measured alone |
+| `/proc/TID/syscall` stays open for 256 threads. Kernels with the io_uring defect need it for each write | From 13 to 9 us for each write. Wrong guess: that the open was most of it. Without the check, 3,390 beside 3,332 MiB/s |
 
 Other replies stay on the loop, because `ReplyTracker` takes a sleeping thread for one that has applied its reply.
 
@@ -78,6 +78,37 @@ Other replies stay on the loop, because `ReplyTracker` takes a sleeping thread f
 A segment of 256 MiB lasts 32 ms at the target's rate, and a writer asked for the next one 32 MiB, or 4 ms, ahead. With etcd on a busy disk, the first row of each segment then waited 30 to 90 ms.
 A writer to flash now asks 50 ms ahead at its own rate, and at most two segments. The gain was not measured alone.
 Hard disks keep [the short distance](scale.md): with the longer one, a wide writer beside a narrow one got 88% of its share in virtual time, where the test requires 90%.
+
+## Result
+
+Commit 19ee9d57, in single runs, without the first 2 s. Mounted jobs started after 2 s in place of 10. No request failed.
+
+| `lab-burst.toml` | MiB/s | p99, ms | Cores: clients, storage | CPU s/GiB |
+| --- | --- | --- | --- | --- |
+| [Before](lab-workloads.md), three runs | 3,090 to 3,218 | 6.1 to 6.3 | 6.3, 16.7 | 8.0 |
+| Unchanged, 20 s | 4,416 | 7.7 | 7.6, 17.4 | 6.2 |
+| For 10 s | 5,100 | 5.3 | 8.4, 15.9 | 5.3 |
+| For 10 s, through four mounts | 3,571 | 6.6 | 12.0, 14.6 | 8.4 |
+| The relay | 10,080 | | | 2.2 |
+| Target | 7,950 | 5 | | 3.1 |
+
+The gain includes that of the servers' partitions, whose 16 threads are now the limit. A client takes 91 to 104 us for each write, of which about a fifth is polling. In the run of 20 s, writes over 5 ms took a quarter of the
+writers' time, against a twentieth in that of 10 s; the cause was not traced. Mounts got 70% of the library's rate here, and 58 to 64% in two runs of the checkpoint alone. An idle write of 64 KiB took 382 us, because most shards had stopped polling.
+
+One run of `tools/mpi_benchmark.py --flash --fields 4`:
+
+| Row | Write, MiB/s | Of tmpfs | Restart, MiB/s | Of tmpfs |
+| --- | --- | --- | --- | --- |
+| `mpi-io-1` | 637 | 38% | 516 | 43% |
+| `mpi-io-8` | 587 | 37% | 500 | 13% |
+| `pnetcdf-8` | 788 | 58% | 452 | 11% |
+| `hdf5-8` | 840 | 58% | 628 | 18% |
+| `pieces` | 1,430 | 88% | 1,644 | 10% |
+| `files` | 2,201 | 10% | 2,550 | 16% |
+| `rows` | 275 | 16% | | |
+
+`rows` meets its 200 MiB/s, though eight threads with the same offsets got 148 in an earlier round. `pieces` and `files` have the patterns of IOR's hard and easy tests, and the first gets 65% of the second; IOR itself was not run.
+The collective rows miss 70%. An aggregator's call is serial: the kernel copies it to the mount, then both copies are stored, and only then do the ranks exchange the next data. A lone call of 16 MiB took 14 ms. The restarts were not profiled.
 
 ## What failed or was left
 
