@@ -30,7 +30,9 @@ So a record keeps the permissions of its directory, and of each one above that n
 
 Trash is charged to no quota, which is simpler than reclaiming it inside a refused request. A user can thus hold more than the quota for up to 30 days, but only in space that nobody needs.
 
-The leader gives the only final `ENOSPC`, so one hook there turns it into a retry while trash is left or its deletion is under way. Trash goes in order of expiry, not by the
-disks that are full. So a user whose layout names full servers can empty everybody's trash.
+The leader gives the only final `ENOSPC`, so one hook there turns it into a retry while trash is left or its deletion is under way.
+
+Two mistakes of the first reclaimer were found in testing. It ignored which disks were full, so one full layout emptied everybody's trash; now only files on nearly full disks go early.
+And it credited each file's size, so 100 sparse files delayed a write by 292 s; now a pass that gains little is followed by one four times as large.
 
 The first version took the free space from `df`, which counts a disk that is down as full. A restart of the cluster would have emptied the trash.

@@ -294,7 +294,9 @@ Result<void> CheckSpaceToDrain(AdminClient& client, const ClusterStatus& status,
     return MakeError(ErrorCode::kInvalidArgument, "fewer than two failure domains would remain");
   FAIRFS_RETURN_IF_ERROR(CheckCodesAfterDrain(status, drained));
   if (spare_bytes < 0)
-    return MakeError(ErrorCode::kNoSpace, "the other disks lack {} for the data", FormatSize(-spare_bytes));
+    return MakeError(ErrorCode::kNoSpace,
+                     "the other disks lack {} for the data; `fairfs trash empty /` may free some",
+                     FormatSize(-spare_bytes));
   Result<std::vector<DrainedGroup>> groups = ListDrainedGroups(client, map, drained);
   FAIRFS_RETURN_IF_ERROR(groups);
   // A group moves whole, and only to a failure domain that has no other copy of it.

@@ -52,9 +52,9 @@ Result<RemoteNode> CopyContents(CopySession& session, const LocalNode& source, c
                                                       session.options());
   if (!file) return ForwardError(file);
   FAIRFS_RETURN_IF_ERROR(UploadData(session, input->descriptor.get(), input->status, source.path(), **file));
-  // The directory decides the group, so kAnyUid makes the caller set it.
+  // The directory decides the group and can restrict the mode, so these values make the caller set both.
   return RemoteNode(session, JoinPath(directory.path(), name),
-                    {.inode = (*file)->GetInode(), .mode = kPrivateMode, .uid = geteuid(), .gid = kAnyUid});
+                    {.inode = (*file)->GetInode(), .mode = 0, .uid = geteuid(), .gid = kAnyUid});
 }
 
 Result<LocalNode> CopyContents(CopySession& session, const RemoteNode& source, const LocalNode& directory,

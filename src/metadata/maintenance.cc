@@ -30,7 +30,7 @@ Result<ClusterMapUpdate> PlanMaintenance(const ClusterMap& map, const SetMainten
 ClusterMapUpdate PlanMaintenanceExpiry(const ClusterMap& map, WallTime now) {
   ClusterMapUpdate update;
   for (const DiskInfo& disk : map.disks) {
-    if (disk.maintenance_end_time && *disk.maintenance_end_time <= now)
+    if (disk.maintenance_end_time && (*disk.maintenance_end_time <= now || disk.mode == DiskMode::kRemoved))
       update.disks.emplace_back(disk).maintenance_end_time.reset();
   }
   return update;

@@ -25,6 +25,12 @@ class TrashReclaimer {
   bool is_pass_running_ = false;
   bool has_refused_request_ = false;
   uint64_t needed_bytes_ = 0;  // To discard in this pass before their expiry.
+  bool is_selective_ = false;  // Only some disks lack space, so only their files are discarded early.
+  uint64_t previous_needed_bytes_ = 0;
+  uint64_t previous_free_bytes_ = 0;
+  // When a pass last ran out of useful trash, and the latest removal that it knew.
+  TimePoint exhaustion_time_ = TimePoint::min();
+  uint64_t scanned_sequence_ = 0;
   std::vector<FileId> deleted_files_;
   TimePoint deletion_time_;
   TimePoint settle_time_ = TimePoint::min();

@@ -123,3 +123,31 @@ def test_trash_gives_way_to_writes(start_cluster, tmp_path, layout):
     cluster.run("put", tmp_path / "data", "/new")
     assert cluster.read_file("/new") == data
     wait_until(lambda: list_trash(cluster) == [])
+
+
+def test_sparse_files_do_not_delay_the_reclaim(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, "--etcd-members", 1, "--disk-size", "256MiB")
+    cluster.run("trash", "set", "/", "--min-age", "0")
+    (tmp_path / "sparse").mkdir()
+    for index in range(60):
+        with open(tmp_path / f"sparse/{index}", "wb") as file:
+            file.truncate(16 * MIB)
+    (tmp_path / "data").write_bytes(os.urandom(160 * MIB))
+    for name in ("sparse", "data"):
+        cluster.run("put", "-r", tmp_path / name, "/removed")
+        cluster.run("rm", "-r", "/removed")
+    cluster.run("put", tmp_path / "data", "/new", timeout_s=100)
+
+
+def test_full_layout_leaves_the_trash_of_other_disks(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 4, "--etcd-members", 1, "--disk-size", "128MiB")
+    cluster.run("trash", "set", "/", "--min-age", "0")
+    for name, servers, size in [("other", "2,3", 4 * MIB), ("full", "0,1", 200 * MIB)]:
+        cluster.run("mkdir", name)
+        cluster.run("layout", "set", name, "--servers", servers)
+        (tmp_path / name).write_bytes(os.urandom(size))
+    cluster.run("put", tmp_path / "other", "/other/file")
+    cluster.run("rm", "/other/file")
+    status, output = cluster.try_run("put", tmp_path / "full", "/full/file", timeout_s=100)
+    assert status == 1 and "No space" in output
+    assert list_trash(cluster, "/other") == ["/other/file"]
