@@ -47,8 +47,9 @@ They take no leases and make no lookups, as a mount would, and no capability is 
 | Three network threads instead of one, and a hash index of the sessions | 32.0 s | 7.9 us | 31 ms |
 | Slices of 150 us instead of 400 | 35.2 s; 99,000/s in a run that other work disturbed | 8.7 us; 9.8 | 13 ms; 14 |
 | The same with 400 connections, so a tenth of the opens | 3.7 s | 8.8 us | 12 ms |
+| Fewer moves of inodes, clock readings and hashes of the job; 4,000 connections | 34.3 and 32.6 s, against 37.7 in a run between them | 8.4 and 8.0 us | 16 and 15 ms |
 
 The one network thread needed 11 us for the system calls of a request. So the backlog was in the sockets, in order of arrival, and the leader's fair queue was empty.
 With three, the backlog reaches that queue, and the other job waits only for the turns of the event loop that its commits need. The shorter slices add about 3% of wake-ups.
 
-**The target of 30 s is missed** on this busy machine. The leader's thread is now the limit: a third of it resolves the path, mostly by decoding and moving three inodes, and 8% reads clocks.
+**The target of 30 s is missed** on this busy machine. The leader's thread is now the limit: before the last change, a third of it resolved the path, mostly by decoding and moving three inodes, and 8% read clocks.

@@ -150,7 +150,7 @@ Result<void> SetSize(Operation& operation, Inode& inode, uint64_t size, uint64_t
         MakeKey(Table::kTruncation, inode.GetId()),
         TruncationRecord{.size = size,
                          .generation = inode.generation,
-                         .job = MakeJobId(operation.context.job),
+                         .job = operation.job,
                          .old_size = is_idle ? std::optional(inode.attributes.size) : std::nullopt});
   }
   if (is_growing) FAIRFS_RETURN_IF_ERROR(RaiseCharge(transaction, inode, size));
@@ -177,8 +177,7 @@ Result<SegmentLayout> AllocateSegment(Operation& operation, Inode& inode, uint32
     FAIRFS_RETURN_IF_ERROR(CheckQuota(transaction, inode, charged_bytes - inode.charged_bytes + 1));
   }
   if (transaction.IsAborted()) return MakeError(ErrorCode::kUnavailable, "the transaction was aborted");
-  Result<SegmentLayout> layout =
-      operation.cluster.AllocateLayout(MakeJobId(operation.context.job), inode, index, write_size);
+  Result<SegmentLayout> layout = operation.cluster.AllocateLayout(operation.job, inode, index, write_size);
   if (!layout) return layout;
   // Its objects may have eviction records from before a truncation.
   if (inode.MayHaveEvictions()) layout->bases.floor = GetLastBaseId(transaction);
@@ -262,7 +261,7 @@ void StoreHandle(Operation& operation, const OpenRequest& request, Inode& inode,
     if (!inode.first_segment) std::ignore = AllocateSegment(operation, inode, 0, 0);
     RecordWriterUid(operation, inode, request.reopen_capability && !request.will_prepare_write);
     ++inode.writer_count;
-    inode.writer_job = MakeJobId(operation.context.job);
+    inode.writer_job = operation.job;
   }
   ++inode.handle_count;
   StoreInode(transaction, inode);
@@ -290,7 +289,7 @@ void PrepareLayout(Operation& operation, const Inode& inode, SegmentLayout& layo
 
 Capability BuildCapability(Operation& operation, const HandleRecord& handle) {
   Capability capability{.file = handle.file,
-                        .job = MakeJobId(operation.context.job),
+                        .job = operation.job,
                         .uid = operation.credentials().uid,
                         .is_readable = handle.is_readable,
                         .is_writable = handle.is_writable,
@@ -486,8 +485,8 @@ Result<FileView> Execute(Operation& operation, const MoveSegmentRequest& request
     return MakeError(ErrorCode::kUnavailable, "the transaction was aborted");
   if (!segments.empty() && !operation.mover.IsMoving(request.file, index) &&
       std::max(inode->generation, segments.front().generation) <= request.generation) {
-    FAIRFS_RETURN_IF_ERROR(operation.mover.MoveRefusedWrite(MakeJobId(operation.context.job), *inode,
-                                                            segments.front(), request.offset));
+    FAIRFS_RETURN_IF_ERROR(
+        operation.mover.MoveRefusedWrite(operation.job, *inode, segments.front(), request.offset));
   }
   if (operation.mover.IsMoving(request.file, index)) {
     operation.blocking_file = request.file;

@@ -67,10 +67,13 @@ Counters LoadCounters(Transaction& transaction) {
 }
 
 Result<Inode> LoadInode(Transaction& transaction, FileId file) {
-  std::optional<Inode> inode = transaction.Get<Inode>(MakeKey(Table::kInode, file));
-  if (!inode) return MakeError(ErrorCode::kStaleHandle, "inode {} does not exist", file);
-  inode->VerifyUnwrittenChecksum();
-  return std::move(*inode);
+  Result<Inode> inode(tl::in_place);
+  if (transaction.Load(MakeKey(Table::kInode, file), *inode)) {
+    inode->VerifyUnwrittenChecksum();
+  } else {
+    inode = MakeError(ErrorCode::kStaleHandle, "inode {} does not exist", file);
+  }
+  return inode;
 }
 
 Result<Inode> LoadVisibleInode(Transaction& transaction, FileId file) {

@@ -123,9 +123,9 @@ const std::string* JobRegistry::FindSlurmJob(const std::string& name, uint32_t u
   return nullptr;
 }
 
-void JobRegistry::RecordRequest(const std::string& name) {
+void JobRegistry::RecordRequest(const std::string& name, TimePoint now) {
   if (request_times_.size() < kMaxRecentJobCount || request_times_.contains(name) || jobs_.contains(name)) {
-    request_times_[name] = state_.executor().GetTime();
+    request_times_[name] = now;
   }
 }
 

@@ -24,7 +24,7 @@ class JobRegistry {
   // Replaces `name` with the job that is charged when `uid` gives that name. Unless `is_administrator`, an
   // unregistered name becomes "user.<uid>", and a job that is not the user's gives kNotPermitted.
   Result<void> ResolveJob(std::string& name, uint32_t uid, bool is_administrator) const;
-  void RecordRequest(const std::string& name);
+  void RecordRequest(const std::string& name, TimePoint now);
 
   uint64_t GetVersion() const { return version_; }
   const JobTable& GetTable();

@@ -133,7 +133,7 @@ HeartbeatReply Leader::HandleHeartbeat(const HeartbeatRequest& request) {
 
 void Leader::PollLeases(const Peer& peer, const PollLeasesRequest& request, Callback<PollLeasesReply> done) {
   // The expiry of a session ends its write leases without a notice, so the session must outlast the holder.
-  if (const Result<void> renewed = sessions_.Renew(request.context, peer); !renewed)
+  if (const Result<void> renewed = sessions_.Renew(request.context, peer, executor_.GetTime()); !renewed)
     return done(ForwardError(renewed));
   leases_.holders().HandlePoll(peer, request, sessions_.renewal_interval(), std::move(done));
 }
@@ -194,7 +194,7 @@ Result<void> Leader::Admit(ClientRequest& request) {
   request.credentials = {std::move(context.credentials)};
   FAIRFS_RETURN_IF_ERROR(RestrictCredentials(request.peer, group_verifier_, request.credentials));
   context.credentials = request.credentials;
-  FAIRFS_RETURN_IF_ERROR(sessions_.Renew(context, request.peer));
+  FAIRFS_RETURN_IF_ERROR(sessions_.Renew(context, request.peer, request.arrival_time));
   if (trimmer_.IsLogFull() && FindRoute(request.message.type)->is_mutation) {
     return MakeError(ErrorCode::kUnavailable,
                      "the metadata log is full until a majority of the metadata servers has stored it");
@@ -209,7 +209,7 @@ Result<void> Leader::Admit(ClientRequest& request) {
     context.job.clear();
     FAIRFS_RETURN_IF_ERROR(jobs_.ResolveJob(context.job, uid, is_administrator));
   }
-  jobs_.RecordRequest(context.job);
+  jobs_.RecordRequest(context.job, request.arrival_time);
   job_activity_.RecordRequest(request.message.type, context);
   request.job = MakeJobId(context.job);
   return queue_.CheckCapacity(request.job, request.message.body.size());
@@ -250,15 +250,9 @@ void Leader::ExecuteRequests() {
 void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request, TimePoint now) {
   const Route& route = *FindRoute(request->message.type);
   Transaction transaction(state_, /*may_block=*/request->prefetch_count >= kMaxPrefetchesPerRequest);
-  Operation operation{transaction,
-                      request->peer,
-                      request->context,
-                      cluster_,
-                      mover_,
-                      auditor_,
-                      shared_handles_,
-                      options_.sign_capability,
-                      request->credentials};
+  Operation operation{
+      transaction, request->peer,   request->context,         request->job,        cluster_, mover_,
+      auditor_,    shared_handles_, options_.sign_capability, request->credentials};
   operation.clock_offset = report_clock_.GetOffset();
   operation.may_wait = now - request->arrival_time < kMaxBlockedTime;
   leases_.BeginRequest(route.scope, request->context.id);

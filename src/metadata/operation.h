@@ -18,6 +18,7 @@ struct Operation {
   Transaction& transaction;
   const Peer& peer;
   const RequestContext& context;  // Validated; `job` is not empty.
+  const JobId job;                // Of `context`.
   ClusterState& cluster;
   SegmentMover& mover;
   RestoreAuditor& auditor;

@@ -96,6 +96,19 @@ bool HasOpenHandle(Operation& operation, FileId file) {
   return std::ranges::any_of(operation.transaction.Scan<HandleRecord>(range, kHandlePageSize), is_of_file);
 }
 
+Result<void> CheckReachable(Operation& operation, const Inode& inode) {
+  const FileId id = inode.GetId();
+  if (operation.peer.IsTrusted() || id == kRootDirectory || CheckOwner(operation.credentials(), inode))
+    return {};
+  const Result<bool> has_name = HasReachableName(operation, inode);
+  if (has_name.value_or(false) || (inode.handle_count != 0 && HasOpenHandle(operation, id))) return {};
+  FAIRFS_RETURN_IF_ERROR(has_name);
+  if (operation.shared_handles.RecallIfPossiblyOpen(operation.context.id.client, inode))
+    return MakeError(ErrorCode::kUnavailable, "the unlogged handles of file {} are being recalled", id);
+  return MakeError(ErrorCode::kPermissionDenied, "uid {} may not search a directory above inode {}",
+                   operation.credentials().uid, id);
+}
+
 void TouchDirectory(Transaction& transaction, Inode& directory) {
   directory.attributes.modification_time = directory.attributes.change_time = transaction.time();
   StoreInode(transaction, directory);
@@ -151,17 +164,9 @@ Result<bool> AreAncestorsSearchable(Operation& operation, FileId ancestor) {
 
 Result<Inode> LoadReachableInode(Operation& operation, FileId id) {
   Result<Inode> inode = LoadVisibleInode(operation.transaction, id);
-  if (!inode || operation.peer.IsTrusted() || id == kRootDirectory ||
-      CheckOwner(operation.credentials(), *inode)) {
-    return inode;
-  }
-  const Result<bool> has_name = HasReachableName(operation, *inode);
-  if (has_name.value_or(false) || (inode->handle_count != 0 && HasOpenHandle(operation, id))) return inode;
-  FAIRFS_RETURN_IF_ERROR(has_name);
-  if (operation.shared_handles.RecallIfPossiblyOpen(operation.context.id.client, *inode))
-    return MakeError(ErrorCode::kUnavailable, "the unlogged handles of file {} are being recalled", id);
-  return MakeError(ErrorCode::kPermissionDenied, "uid {} may not search a directory above inode {}",
-                   operation.credentials().uid, id);
+  if (const Result<void> checked = inode ? CheckReachable(operation, *inode) : Result<void>(); !checked)
+    inode = ForwardError(checked);
+  return inode;
 }
 
 Result<bool> IsInTree(Transaction& transaction, const Inode& directory, FileId top) {

@@ -76,7 +76,7 @@ uint32_t SessionTable::GetExpiryCount(ClientId client) const {
   return session == sessions_.end() ? 0 : session->second.record.expiry_count;
 }
 
-Result<void> SessionTable::Renew(const RequestContext& context, const Peer& peer) {
+Result<void> SessionTable::Renew(const RequestContext& context, const Peer& peer, TimePoint now) {
   const ClientId client = context.id.client;
   if (!is_loaded_) return MakeError(ErrorCode::kUnavailable, "the new leader is reading the sessions");
   Session* session = FindSession(client);
@@ -90,7 +90,7 @@ Result<void> SessionTable::Renew(const RequestContext& context, const Peer& peer
     return MakeError(ErrorCode::kUnavailable, "the session of client {} is {}", client,
                      record.is_evicted ? "being evicted" : "expiring");
   }
-  session->request_time = state_.executor().GetTime();
+  session->request_time = now;
   if (const uint64_t version = std::min(context.loss_map_version, cluster_.loss_map_version());
       version > record.loss_map_version) {
     record.loss_map_version = version;

@@ -30,7 +30,7 @@ class SessionTable {
 
   // Renews the client's session, if it has one. Returns kNotPermitted if it belongs to another user, and
   // kUnavailable until all sessions have been read. No request of a client may run without its success.
-  Result<void> Renew(const RequestContext& context, const Peer& peer);
+  Result<void> Renew(const RequestContext& context, const Peer& peer, TimePoint now);
   void SetDescription(ClientId client, const std::string& description);
 
   // Returns the outcome of an earlier execution of the mutation `id`, or an error if it must not run now.

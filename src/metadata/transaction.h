@@ -55,6 +55,13 @@ class Transaction {
     return value ? DecodeRecord<Record>(key, *value) : std::nullopt;
   }
 
+  // As Get, but decodes into the default-constructed `record`, which spares a large one a move.
+  template <typename Record>
+  bool Load(std::string_view key, Record& record) {
+    const std::optional<std::string_view> value = GetValue(key);
+    return value && DecodeRecord(key, *value, record);
+  }
+
   template <typename Record>
   std::vector<Row<Record>> Scan(KeyRange range, size_t max_count = SIZE_MAX,
                                 ScanOrder order = ScanOrder::kAscending) {
@@ -88,14 +95,20 @@ class Transaction {
   void AbortOnDamage(const Error& error);
 
   template <typename Record>
-  std::optional<Record> DecodeRecord(std::string_view key, std::string_view value) {
-    std::optional<Record> record(std::in_place);
-    if (ConsumeKnownFields(value, *record)) {
+  bool DecodeRecord(std::string_view key, std::string_view value, Record& record) {
+    if (ConsumeKnownFields(value, record)) {
       if (!value.empty()) unknown_fields_.emplace(key, value);
-      return record;
+      return true;
     }
     AbortOnDamage({ErrorCode::kCorrupt, fmt::format("a record of metadata table '{}' is malformed", key[0])});
-    return std::nullopt;
+    return false;
+  }
+
+  template <typename Record>
+  std::optional<Record> DecodeRecord(std::string_view key, std::string_view value) {
+    std::optional<Record> record(std::in_place);
+    if (!DecodeRecord(key, value, *record)) record.reset();
+    return record;
   }
 
   SpeculativeState& state_;
