@@ -34,8 +34,8 @@ A caller that sends the `getattr` under the directory's lock blocks the agent, a
 - After a repeated walk had ended with `ENOENT`, the thread's next call still counted as that repetition if it used cached entries. A replaced symlink then gave a false `ENOENT`
   (`test_cached_name_stays_usable_while_it_is_replaced`). A repetition is now recognized by its lookup of the file.
 - A model tester found that a `stat` of a file that was being replaced returned the attributes of the thread's last lookup, from an earlier `O_PATH` open and before an acknowledged append, in 22 of 300 attempts.
-  I had seen that path and taken it for negligible. A file with a recent entry timeout now gets `ESTALE`, and the kernel repeats the walk. By the kernel's source as I remember it, `inotify_add_watch` repeats none,
-  so in that race it would return the error. That is not tested.
+  I had seen that path and taken it for negligible. A file with a recent entry timeout now gets `ESTALE`, and the kernel repeats the walk. `inotify_add_watch` repeats none and returned
+  that error, so a traceable caller of it gets the old attributes (`test_watch_of_replaced_file_succeeds`). An untraceable one still gets `ESTALE`, as part of WRONG28.
 - A rename, or a lookup of a moved directory, moves an entry with its timeout, so it revokes the new parent. An unlink keeps the directory's lease, so it revokes by itself.
 - The link counts, the check for a running program and the read-ahead across files take the name from `KernelTimeouts`.
 

@@ -169,20 +169,29 @@ void ReplyDirectoryAttributes(const KernelRequest& request, NodeId node, bool is
   directories.RelocateAfterRenames(moved_directory, request.options(), std::move(verify));
 }
 
+// For a file that has been deleted since its lookup. With `may_be_cached`, that lookup may belong to an
+// earlier call, so the kernel must repeat the walk. It does not for a watch, whose caller sees no attributes.
+std::optional<FileAttributes> FindDeletedAttributes(const KernelRequest& request, NodeId node,
+                                                    bool may_be_cached) {
+  std::optional<FileAttributes> attributes;
+  if (!may_be_cached) {
+    attributes = request.walk().FindLookupAttributes(node);
+  } else if (IsInWatchCall(request.GetThreadId())) {
+    attributes = request.mount().files.timeouts().FindEntryAttributes(GetFileId(node));
+  }
+  return attributes ? attributes : request.mount().directories.FindRemovedAttributes(GetFileId(node));
+}
+
 void LoadAndReplyAttributes(const KernelRequest& request, NodeId node, bool is_seek) {
   const bool may_be_cached = request.mount().files.timeouts().MayFollowCachedEntry(GetFileId(node));
   LoadAttributes(request, GetFileId(node), [=](Result<FileAttributes> attributes) {
     // The kernel checks the permissions of a directory before it follows "..".
     if (attributes && attributes->type == FileType::kDirectory)
       return ReplyDirectoryAttributes(request, node, is_seek, *attributes);
-    // The file may have been deleted since its lookup. With a cached entry, that may belong to an earlier
-    // call.
-    std::optional<FileAttributes> fallback =
-        may_be_cached ? std::nullopt : request.walk().FindLookupAttributes(node);
-    if (!fallback) fallback = request.mount().directories.FindRemovedAttributes(GetFileId(node));
-    if (!attributes && attributes.error().code == ErrorCode::kStaleHandle && fallback &&
-        fallback->is_size_exact)
-      attributes = *fallback;
+    if (!attributes && attributes.error().code == ErrorCode::kStaleHandle) {
+      const std::optional<FileAttributes> last = FindDeletedAttributes(request, node, may_be_cached);
+      if (last && last->is_size_exact) attributes = *last;
+    }
     if (!attributes) return request.ReplyError(ConvertToErrno(attributes.error().code));
     if (is_seek) return ReplyAttributes(request, node, is_seek, *attributes);
     ReplyWithAppliedPermissions(request, node, *attributes);

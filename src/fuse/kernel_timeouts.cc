@@ -64,7 +64,7 @@ Duration KernelTimeouts::GrantEntry(uint32_t thread_id, const PathReference& nam
       directory.entries.try_emplace(name.path, file).first->second != file)
     return 0s;
   if (other == nullptr) names_[file] = name;
-  periods_[0].entry_files.insert(file);
+  periods_[0].entry_attributes[file] = attributes;
   RecordRequest(thread_id);
   CollectReplies(directory, /*checks_threads=*/false);
   directory.replies.push_back(unapplied_replies_[thread_id] =
@@ -202,8 +202,15 @@ const PathReference* KernelTimeouts::FindName(FileId file) const {
 }
 
 bool KernelTimeouts::MayFollowCachedEntry(FileId file) const {
-  return names_.contains(file) || periods_[0].entry_files.contains(file) ||
-         periods_[1].entry_files.contains(file);
+  return names_.contains(file) || FindEntryAttributes(file);
+}
+
+std::optional<FileAttributes> KernelTimeouts::FindEntryAttributes(FileId file) const {
+  for (const Period& period : periods_) {
+    const auto entry = period.entry_attributes.find(file);
+    if (entry != period.entry_attributes.end()) return entry->second;
+  }
+  return std::nullopt;
 }
 
 const PathReference* KernelTimeouts::FindRevokedName(FileId file) const {

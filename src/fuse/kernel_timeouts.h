@@ -68,6 +68,8 @@ class KernelTimeouts {
   const PathReference* FindRevokedName(FileId file) const;
   // Whether a request that arrives now may follow such an entry, even one that has expired since.
   bool MayFollowCachedEntry(FileId file) const;
+  // Returns the attributes in the lookup that has made such an entry. They may be out of date.
+  std::optional<FileAttributes> FindEntryAttributes(FileId file) const;
   // They go on finding the present entries while the result exists.
   std::shared_ptr<void> PinEntries() const { return period_; }
 
@@ -91,7 +93,7 @@ class KernelTimeouts {
 
   struct Period {
     absl::flat_hash_set<FileId> files;
-    absl::flat_hash_set<FileId> entry_files;                               // They have got an entry timeout.
+    absl::flat_hash_map<FileId, FileAttributes> entry_attributes;          // Of the lookups with a timeout.
     absl::flat_hash_map<FileId, absl::flat_hash_set<FileId>> descendants;  // By ancestor.
   };
 

@@ -701,6 +701,11 @@ Result<bool> IsInLinkCall(uint32_t thread_id) {
   return call->number == SYS_linkat;
 }
 
+bool IsInWatchCall(uint32_t thread_id) {
+  const Result<SystemCall> call = ReadSystemCall(thread_id);
+  return call && (call->number == SYS_inotify_add_watch || call->number == SYS_fanotify_mark);
+}
+
 bool IsThreadOfProcess(uint32_t thread_id, uint32_t process_id) {
   return syscall(SYS_tgkill, static_cast<pid_t>(process_id), static_cast<pid_t>(thread_id), /*signal=*/0) ==
          0;

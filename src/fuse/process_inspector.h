@@ -109,6 +109,8 @@ bool IsCreatingName(uint32_t thread_id, std::string_view parent_name, std::strin
 Result<bool> IsInInodeLockingCall(uint32_t thread_id);
 // Returns whether the thread waits in link or linkat. Fails as ReadWriteCall does.
 Result<bool> IsInLinkCall(uint32_t thread_id);
+// Returns whether the thread is known to wait in inotify_add_watch or fanotify_mark.
+bool IsInWatchCall(uint32_t thread_id);
 // Needs no file descriptor. The caller must be permitted to signal `process_id`.
 bool IsThreadOfProcess(uint32_t thread_id, uint32_t process_id);
 

@@ -1,8 +1,10 @@
 """Names and attributes that the kernel serves without a request, beside changes and a paused mount."""
+import ctypes
 import os
 import signal
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -111,21 +113,38 @@ def test_cached_name_stays_usable_while_it_is_replaced(mounts: list[Path], scrip
             changes.result()
 
 
-def test_stat_of_replaced_file_returns_no_attributes_of_earlier_call(mounts: list[Path]) -> None:
-    """An open with O_PATH makes a lookup and no getattr. The stat overlaps the rename."""
+def call_beside_replacement(mounts: list[Path], call: Callable[[Path], int]) -> set[int]:
+    """Return the results of `call` for files of 2 bytes that a file of 3 bytes replaces meanwhile."""
     process_id, _ = find_mount_processes(mounts[0].parent)
+    results = set()
     with ThreadPoolExecutor(1) as pool:
         for name in make_stable_directories(mounts, "printf 1 > f; printf 333 > new", 10):
             path, directory = mounts[0] / name / "f", mounts[1] / name
-            os.close(os.open(path, os.O_PATH))
+            os.close(os.open(path, os.O_PATH))  # A lookup without a getattr.
             with open(directory / "f", "ab") as file:
                 file.write(b"2")
             os.kill(process_id, signal.SIGSTOP)
             threading.Timer(0.06, os.kill, (process_id, signal.SIGCONT)).start()
             rename = pool.submit(os.rename, directory / "new", directory / "f")
             time.sleep(0.04)
-            assert path.stat().st_size in (2, 3)
+            results.add(call(path))
             rename.result()
+    return results
+
+
+def test_stat_of_replaced_file_returns_no_attributes_of_earlier_call(mounts: list[Path]) -> None:
+    assert call_beside_replacement(mounts, lambda path: path.stat().st_size) <= {2, 3}
+
+
+def test_watch_of_replaced_file_succeeds(mounts: list[Path]) -> None:
+    """The kernel does not repeat this call after ESTALE."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    with open(libc.inotify_init(), "rb", 0) as events:
+
+        def add_watch(path: Path) -> int:
+            return ctypes.get_errno() if libc.inotify_add_watch(events.fileno(), bytes(path), 1) < 0 else 0
+
+        assert call_beside_replacement(mounts, add_watch) == {0}
 
 
 @pytest.mark.parametrize("process_index", [0, 1], ids=["daemon", "agent"])
