@@ -57,6 +57,7 @@ The likely cause, which was not traced, is that the kernel wakes a loop on its w
 
 Beside a compiler, though, each yield loses a time slice. `PollBudget` therefore ignores yields under 0.5 ms, and lets the others draw on 12 ms, which refill at a sixteenth of real time.
 At a load average of 80 on the Intel machine, five small workloads through mounts changed by -20% to +43%, which is within that machine's noise.
+At a load average of 175, where the whole cluster got about one core, one pair of runs of the checkpoint gave 340 MiB/s before this work and the partitions, and 192 after. Polling may be the cause.
 
 ## Blocking calls
 
@@ -94,6 +95,8 @@ Commit 19ee9d57, in single runs, without the first 2 s. Mounted jobs started aft
 
 The gain includes that of the servers' partitions, whose 16 threads are now the limit. A client takes 91 to 104 us for each write, of which about a fifth is polling. In the run of 20 s, writes over 5 ms took a quarter of the
 writers' time, against a twentieth in that of 10 s; the cause was not traced. Mounts got 70% of the library's rate here, and 58 to 64% in two runs of the checkpoint alone. An idle write of 64 KiB took 382 us, because most shards had stopped polling.
+
+On the loaded Intel machine, with real-time priority, the checkpoint alone ran at about 7,500 MiB/s until one of the four servers was killed. Its slowest write then took 0.84 s, none failed, and the rate returned to about 6,000.
 
 One run of `tools/mpi_benchmark.py --flash --fields 4`:
 
