@@ -84,3 +84,8 @@ probably timed out. With three copies on one core, all three failed; with the lo
 
 `test_set_id_bits_survive_write.py` started a program that another mount had open for writing, which now gives `ETXTBSY`. It checks the mode while the
 descriptor is open, and starts the program after the writer has ended.
+
+## A disk that stays locked after a kill
+
+On a loaded machine, `test_history_is_correct_under_faults` once failed with "disk is in use by another process", just after the server had exited. Probably io_uring still held the
+file, because the kernel tears a ring down asynchronously. The simulated power loss now waits for the lock, as a starting server does.

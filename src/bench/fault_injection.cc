@@ -24,7 +24,7 @@ Result<void> InjectFault(const LocalCluster& cluster, const FaultSpec& fault) {
       return cluster.Kill(daemons);
     case FaultAction::kPowerLoss:
       FAIRFS_RETURN_IF_ERROR(cluster.Kill(daemons));
-      for (const DiskConfig& disk : disks) FAIRFS_RETURN_IF_ERROR(DropUnflushedWrites(disk.path));
+      for (const DiskConfig& disk : disks) FAIRFS_RETURN_IF_ERROR(DropWritesOfKilledProcess(disk.path));
       break;
     case FaultAction::kWipe:
       FAIRFS_RETURN_IF_ERROR(cluster.Kill(daemons));

@@ -1,6 +1,7 @@
 #include "disk/controlled_device.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -193,6 +194,13 @@ Result<uint64_t> DropUnflushedWrites(const std::string& disk_path) {
   }
   control.first_unflushed = control.write_count.load();
   return count;
+}
+
+Result<uint64_t> DropWritesOfKilledProcess(const std::string& disk_path) {
+  if (const FileDescriptor file(open(disk_path.c_str(), O_RDONLY | O_CLOEXEC));
+      !file || TEMP_FAILURE_RETRY(flock(file.get(), LOCK_EX)) != 0 || flock(file.get(), LOCK_UN) != 0)
+    return MakeSystemError(errno, "cannot lock disk " + disk_path);
+  return DropUnflushedWrites(disk_path);
 }
 
 Result<ModelCounters> ReadModelCounters(const std::string& disk_path) {

@@ -27,6 +27,9 @@ Result<void> SetDiskSlowFactor(const std::string& disk_path, double factor);
 // Completes a simulated power loss after the server has exited: zeroes every write that no completed flush
 // covers, and returns their count. The earlier contents of those ranges are lost too, as in a torn write.
 Result<uint64_t> DropUnflushedWrites(const std::string& disk_path);
+// As above, for the disk of a process that has just been killed. Waits until the kernel has ended that
+// process's io_uring requests, which keep the disk open and locked after its exit.
+Result<uint64_t> DropWritesOfKilledProcess(const std::string& disk_path);
 
 // Totals since the disk was last opened.
 struct ModelCounters {

@@ -113,7 +113,7 @@ Result<void> ProcessFaultInjector::SaveImage(DaemonId daemon) {
 Result<void> ProcessFaultInjector::ChangeData(ProcessAction action, DaemonId daemon) const {
   if (action == ProcessAction::kPowerLoss && daemon.kind == DaemonKind::kStorage) {
     for (const DiskConfig& disk : cluster_.config().storage_servers[daemon.index].disks) {
-      FAIRFS_RETURN_IF_ERROR(DropUnflushedWrites(disk.path));
+      FAIRFS_RETURN_IF_ERROR(DropWritesOfKilledProcess(disk.path));
     }
   }
   if (action != ProcessAction::kWipe && action != ProcessAction::kOldImage) return {};
