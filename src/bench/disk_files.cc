@@ -49,7 +49,9 @@ double EstimateInputCopyCount(const Workload& workload) {
   for (size_t server = 0; server < disks.size(); ++server)
     disks[server].failure_domain = std::to_string(server);
   const ErasureCode code = workload.erasure_code.value_or(ChooseDefaultCode(disks));
-  return std::max(2.0, 1.0 * code.GetWidth() / code.data_count);
+  const double chunk_factor = 1.0 * code.GetWidth() / code.data_count;
+  // Without flash, the same disks hold both forms during the migration.
+  return workload.flash.disks_per_server == 0 ? 2 + chunk_factor : std::max(2.0, chunk_factor);
 }
 
 // Returns the demand of `job` on each of its `disk_count` disks.

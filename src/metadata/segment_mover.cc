@@ -170,6 +170,8 @@ Result<void> SegmentMover::StartMoveForSpace(JobId job, const Inode& inode, cons
   if (is_kept && last_seal->is_exact && last_seal->generation > inode.generation) {
     // The unit may have got its data since the refusal. A retry then waits until the group has left flash.
     const ClusterMap& map = cluster_.map();
+    // The last report of a failed disk shows no free space.
+    if (!map.disks[full_member->disk.value].is_up) return {};
     if (IsFlashPool(map, map.disks[full_member->disk.value].pool) && !IsFlashPool(map, GetCapacityPool(map)))
       return {};
     return MakeError(ErrorCode::kNoSpace, "offset {} of file {} is stored in group {}, which has a full disk",

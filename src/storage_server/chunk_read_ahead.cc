@@ -224,6 +224,7 @@ std::optional<uint64_t> ChunkReadAhead::FetchPiece(JobHints& hints, PieceMap::it
   piece.pinned_bytes += length;
   hints.pinned_bytes += length;
   pinned_bytes_ += length;
+  cache_.SetAnnouncedBytes(pinned_bytes_);
   prefetched_bytes_ += length;
   return plan->extents.front().blocks.address;
 }
@@ -235,6 +236,7 @@ void ChunkReadAhead::UnpinPiece(JobHints& hints, PieceMap::iterator entry) {
   piece.fetched_end = piece.range.begin;
   hints.pinned_bytes -= piece.pinned_bytes;
   pinned_bytes_ -= piece.pinned_bytes;
+  cache_.SetAnnouncedBytes(pinned_bytes_);
   unused_bytes_ += std::min(piece.unread_bytes, std::exchange(piece.pinned_bytes, 0));
   hints.unfetched_pieces.erase({piece.need_time, entry->first});
 }

@@ -42,7 +42,7 @@ DiskReader::DiskReader(Executor& executor, BlockDevice& device, Store& store, De
       cache_(options.cache_bytes),
       read_ahead_(executor, store, cache_, options.cache_bytes / 8 * 7,
                   [this](DiskRange range, ChunkList& chunks) { Prefetch(range, chunks); }),
-      chunk_read_ahead_(executor, store, cache_, options.cache_bytes / 16 * 15) {}
+      chunk_read_ahead_(executor, store, cache_, 2 * options.cache_bytes / 16 * 15) {}
 
 void DiskReader::SubmitRead(JobState& job, const RequestTag& tag, ReadPlan plan, uint32_t streaming_unit,
                             bool is_throttled, Callback<ServedRead> done) {

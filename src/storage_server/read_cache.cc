@@ -77,7 +77,7 @@ void ReadCache::Invalidate(DiskRange range) {
 }
 
 bool ReadCache::Evict(uint64_t length, uint64_t protected_bytes) {
-  while (used_bytes_ + length > capacity_bytes_) {
+  while (used_bytes_ + length > capacity_bytes_ + extra_bytes_) {
     const bool is_small_evicted = large_chunks_.empty() || small_bytes_ > capacity_bytes_ / 2;
     LruList& list = is_small_evicted ? small_chunks_ : large_chunks_;
     if (is_small_evicted && small_bytes_ <= protected_bytes) return false;

@@ -45,6 +45,8 @@ class ReadCache {
   explicit ReadCache(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
   uint64_t used_bytes() const { return used_bytes_; }
+  // Announced ranges of chunks pin `byte_count` bytes. The capacity grows by that, to at most twice its size.
+  void SetAnnouncedBytes(uint64_t byte_count) { extra_bytes_ = std::min(byte_count, capacity_bytes_); }
 
   // Appends pinned chunks that cover `range` to `chunks`, in order. Missing parts get new queued chunks of
   // at most `max_chunk_length` bytes. If `is_private`, all chunks are new and are never cached.
@@ -72,6 +74,7 @@ class ReadCache {
   void DropChunk(Chunk& chunk);
 
   const uint64_t capacity_bytes_;
+  uint64_t extra_bytes_ = 0;
   uint64_t used_bytes_ = 0;  // Buffers, and the lengths of chunks that have none yet.
   uint64_t small_bytes_ = 0;
   uint64_t period_ = 0;
