@@ -52,7 +52,23 @@ Segmented ranks get 71%. Interleaved ranks get 38.5% over 8 s, and 43% after the
 | 1.8 (5 s, in which the first row gets 35.5) | 0.3 | 21.0 |
 
 Announcing further ahead was expected to help. The likely reason that it does not is that the ranks' estimates differ, so late cells take the memory before early ones.
-Ordering the hints of interleaved ranks by file offset is the next thing to try, and then chunks of 32 MiB.
+
+**The cause was memory.** A trace showed that nearly every stall was a cell that had been announced in time, on a disk whose 54 MiB held three later cells. The ranks read in lockstep,
+so each such cell stops them all for 80 ms. Announced data may now double the cache. It takes that memory only during a restart.
+
+| Interleaved, 12 servers of 4 disks, with the start | Seconds | Percent |
+| --- | --- | --- |
+| 64 MiB | 6 | 25.1 |
+| The same, with a lead of 1.2 s and the rate over 1 s | 6 | 25.6 |
+| The same, and an earlier cell takes the memory of later ones; not kept | 5 | 22.6 |
+| 128 MiB | 6 | 67.1 |
+| The same, with that longer lead | 6 | 64.6 |
+| **128 MiB, as built** | 8 | **72.4**; 82 after the first second |
+
+With 48 servers of one disk the rate rose from 48.5% (6 s) to 77.7% (8 s). Segmented ranks get 75.4%. The command is
+`workload_model workloads/lab-restart-interleaved.toml OUT plant_bases=true duration_s=8 cluster.disks_per_server=4 job.0.processes=62 job.0.file_size=79360MiB`.
+
+`restart-two-jobs` with `erasure_code = "4+2"` and disks of 3 GiB, on real processes and a loaded machine, got 682 and 708 MiB/s (405) in one run. Its slowest read took 1.5 s.
 
 ## On real processes
 

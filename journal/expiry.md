@@ -9,7 +9,7 @@
 | --- | --- | --- |
 | Refuses a layout without the base | The group's floor, `expiry_version`, refuses older layouts | `OldLayout...` |
 | Acknowledges a retry without storing it | A known write from before `expiry_epoch` whose range has a gap has migrated | `RetryOf...` |
-| Fails a `version_limit` | A limit from before `expiry_epoch` is refused, and the client takes a new one | `DelayedWrite...` |
+| Fails a `version_limit` | The floor refuses its layout, and the client takes a new limit. A limit from before `expiry_epoch` is refused too, although no present client sends one with a later layout | `DelayedWrite...` |
 | Keeps an old image's extents out of a merge | Each member has logged `expiry_epoch` as complete, so a merge ignores earlier extents, and backfills the old image | `OldImage...` |
 | Is repeated by a late eviction | That request has an earlier epoch | |
 | Keeps the data end | The object with the base's highest data end keeps its record | `OpenFile...` |
@@ -41,5 +41,7 @@ The leader logs a row for each base whose evictions have ended. Every 30 minutes
 
 - An object that was truncated or sealed stays (OTHER360). Its generation shows a restore what it has lost, and its holes hide old data ends.
 - The bases that a restore adopts get no row, so their objects stay.
+
+Without the floor for reads or for writes, the rule for retries, the new epoch or the restore's rule, a test fails.
 
 The random runs use intervals of 1 to 5 s in 70% of their seeds. Their first failures were all in the simulator's own checks, which assumed that a healthy group keeps its epoch.

@@ -40,6 +40,25 @@ Each row adds to those above it. They are single runs without their first 2 or 4
 | Early cleaning, and an interval of 8; two runs | 1,184, 1,398 | 14, 21 |
 | The new pacer, no partial bases, and no read-ahead; the second run is of 10 s | 1,482, 1,391 | 11, 3.5 |
 
+## Result
+
+The figures omit the first 10 s. Misses are bold. The real runs had real-time priority on a machine with a load of 140 to 220, and the unchanged workload did not fit in its free memory.
+
+| Run | MiB/s (1,500) | Small writer's p99, ms (3) | Readers' p99 (30) | CPU s/GiB |
+| --- | --- | --- | --- | --- |
+| Virtual time, the unchanged 45 s | 1,589 | 1.3 | **32.8** | |
+| Real processes, 22 s | **1,368** | **7.0** | **33.4** | 13.0 |
+| The same, with the trace | **1,453** | **5.3** | **31.5** | 13.1 |
+| Real processes, 25 s | **1,493** | **3.3** | **33.3** | 11.3 |
+
+In the last run the hard disks' own counters showed 96% busy, 11.7 seeks/s and 1,902 MiB/s written, which is 1.27 times the checkpoint and 13.5 MiB for each seek.
+The flash shards take two thirds of the servers' CPU time, mostly to poll.
+
+## What remains
+
+Seals still take 14% of the hard disks' time. Their seeks are also the likely cause of the readers' p99: a read that arrives during a long seek needs another one, and each takes up to 20 ms.
+A seal interval of 10 left the disks idle more often, because flash was full. The next step is to write a seal's entry right after its chunk, with one flush, and to let recovery find it from a logged position.
+
 ## Wrong guesses
 
 - **That the pacer's bursts caused the oscillation.** The deferrals did. A pacer cannot be smoother than the evictions.

@@ -152,6 +152,14 @@ TEST_F(ExpiryTest, OpenFileKeepsItsSize) {
   ASSERT_OK(Write(writer, data_.size(), tail));
   MigrateAndExpire();
   EXPECT_EQ(GetSize(Open(AddUser(), /*is_writable=*/false)), data_.size() + tail.size());
+  // The writer need not have reported that size to the leader.
+  const ClusterMap map = cluster_->WaitUntilSettled().value().map;
+  uint64_t data_end = 0;
+  for (const GroupInfo& group : map.groups) {
+    const auto objects = cluster_->ListObjects(map, group, group.members.front().disk);
+    for (const ObjectSummary& summary : objects.value()) data_end = std::max(data_end, summary.data_end);
+  }
+  EXPECT_EQ(data_end, data_.size() + tail.size());
 }
 
 TEST_F(ExpiryTest, RetryOfAnExpiredWriteIsNotStoredAgain) {
