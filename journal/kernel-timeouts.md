@@ -39,6 +39,9 @@ A caller that sends the `getattr` under the directory's lock blocks the agent, a
 - A rename, or a lookup of a moved directory, moves an entry with its timeout, so it revokes the new parent. An unlink keeps the directory's lease, so it revokes by itself.
 - The link counts, the check for a running program and the read-ahead across files take the name from `KernelTimeouts`.
 
+The same tester saw a rename across directories in parts, in 30 of 312 combinations: one node had the new link count of the destination while a paused one still found the source. A read waited only for the notices of its own inode.
+A change of names now gives all of its inodes the notices of all (`DestinationOfRenameIsUnreadableWhileItsSourceIsCached`).
+
 `tests/mount_model/kernel_timeouts_test.cc` models entries, locks, replies that are applied up to 1 s late, and pauses of the mount. It fails within 4 seeds without the hold, without the revocation after a rename,
 without that rename's inherited replies, or without the wait for threads. Its first version let a lookup make an entry without the lock, which gave a false failure.
 

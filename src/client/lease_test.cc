@@ -142,6 +142,22 @@ TEST_F(LeaseTest, LookupInBusyDirectorySeesEachAcknowledgedChangeAndWaitsForNoCo
   }
 }
 
+TEST_F(LeaseTest, DestinationOfRenameIsUnreadableWhileItsSourceIsCached) {
+  const FileId directory{
+      Call(first, MakeNodeRequest{.path = {.path = "directory"}, .type = FileType::kDirectory})
+          .value()
+          .inode};
+  ASSERT_EQ(CountGrantedInodeLeases(second, "missing"), 1);
+  cache.is_acknowledging = false;
+  first.core.CallMetadata(RenameRequest{.source = {.path = "file"}, .destination = {directory, "file"}}, {},
+                          [](const Result<EmptyReply>&) {});
+  executor.RunFor(50ms);
+  const LookUpRequest look_up{.base = directory, .name = "file"};
+  EXPECT_ERROR(Call(first, look_up, {.timeout = 200ms}), ErrorCode::kDeadlineExceeded);
+  for (NoticeCallback& done : std::exchange(cache.held_callbacks, {})) done(/*is_retained=*/false);
+  EXPECT_TRUE(Call(first, look_up, {.timeout = 200ms}).value().entry);
+}
+
 TEST_F(LeaseTest, IsolatedHolderExpiresBeforeChangeIsAcknowledged) {
   CountGrantedInodeLeases(second);
   isolated_hosts.insert("second");

@@ -450,6 +450,31 @@ void FileLeaseTable::HandleWrites(const WriteSet& writes) {
       RevokeInodeLeases(FileId{GetKeyInteger(key, 0)});
     }
   }
+  if (std::ranges::any_of(writes, [](const auto& write) { return GetTable(write.first) == Table::kEntry; }))
+    JoinRevocationBarriers(writes);
+}
+
+void FileLeaseTable::JoinRevocationBarriers(const WriteSet& writes) {
+  std::vector<FileId> ids;
+  const auto joined = std::make_shared<NoticeBarrier>();
+  for (const auto& [key, value] : writes) {
+    if (GetTable(key) != Table::kInode) continue;
+    const auto file = files_.find(ids.emplace_back(FileId{GetKeyInteger(key, 0)}));
+    if (file == files_.end()) continue;
+    for (const auto& [holder, lease] : file->second[LeaseKind::kInode]) {
+      if (holder->notices.contains(lease.notice_sequence))
+        LeaseHolders::AddBarrier(*holder, lease.notice_sequence, joined);
+    }
+  }
+  if (!joined->IsPending()) return;
+  for (const FileId id : ids) {
+    std::shared_ptr<NoticeBarrier>& barrier = revocation_barriers_[id];
+    if (!barrier) barrier = std::make_shared<NoticeBarrier>();
+    barrier->AddNotice();
+    joined->Wait([barrier](Result<void> revoked) {
+      revoked ? barrier->CompleteNotice() : barrier->Fail(revoked.error());
+    });
+  }
 }
 
 void FileLeaseTable::HandleInodeWrite(FileId id, const std::optional<std::string>& value) {

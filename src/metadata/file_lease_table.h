@@ -77,6 +77,8 @@ class FileLeaseTable final : private LeaseHolders::Observer {
 
   // Sends the notices that the writes of a transaction require.
   void HandleWrites(const WriteSet& writes);
+  // Makes a read of any inode that a change of names writes wait for the notices of all of them.
+  void JoinRevocationBarriers(const WriteSet& writes);
   void HandleInodeWrite(FileId id, const std::optional<std::string>& value);
   // Delays a request that reads a changed inode while a holder may still serve the old one.
   void HandleRead(std::string_view key);
