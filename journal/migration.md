@@ -68,7 +68,10 @@ the chunks of disjoint bases, and deleting the files must leave none. Its first 
 - One lost data with 2+1: a disk returned with an old image while the leader restarted, and a second disk lost data 4 s later. The first had not yet audited its members, which takes
   about 21 s, and `status` does not show that. The runs now wait for it.
 
-Those faults began only at messages of the replicated path. Now 60% are aimed at one of the 16 steps of a migration, from the claim to the expiry. Of 2,500 such seeds, 500 of them
-with `--flash --move-pressure`, one failed: the leader took the last report of a failed disk for a full one, and answered a refused write with `ENOSPC`. A seed takes about 1 CPU second.
+Those faults began only at messages of the replicated path. Now 60% are aimed at one of the 16 steps of a migration, from the claim to the expiry. A seed takes about 1 CPU second.
+Of 4,200 such seeds, 500 of them with `--flash --move-pressure`, two failed:
+
+- The leader took the last report of a failed disk for a full one, and answered a refused write with `ENOSPC`. That is fixed.
+- A read without a hole waited 9 s for a dead writer, as it does when [a zero counts as a hole](base-reads.md#merging-and-decoding) (OTHER361). The remedy is a reply that lists the holes of truncations.
 
 After an accepted loss of a group, the runs tolerate `EIO` for its reopened bases, and nothing else.

@@ -1,6 +1,8 @@
 // Conditional writes and sizes on migrated data, and the loss of both disks of its former group.
 #include <gtest/gtest-spi.h>
 
+#include <gtest/gtest-spi.h>
+
 #include "common/coroutine.h"
 #include "replication/group_recovery.h"
 #include "simulation/fault_schedule.h"
@@ -106,6 +108,25 @@ TEST_F(MigratedWriteTest, SizeOfAnOpenFileFollowsEvictionsAndTruncations) {
       [&](auto done) { writer->Truncate(data.size(), /*grow_only=*/true, {}, std::move(done)); }));
   Migrate();
   ExpectContents(reader, data);
+}
+
+// OTHER361, expected to fail.
+TEST_F(MigratedWriteTest, KnownIssueZeroBesideMigratedDataWaitsForADeadWriter) {
+  StartCluster();
+  const File dead_writer = Open(AddUser());
+  const File writer = Open(AddUser());
+  ASSERT_OK(Write(dead_writer, 0, "x"));
+  ASSERT_OK(Write(writer, 0, "migrated"));
+  Migrate();
+  cluster_->network().AddDeliveryFilter([](const Envelope& envelope, Delivery& delivery) {
+    delivery.is_dropped |= envelope.source == "user0";
+  });
+  const std::string zeros(2, '\0');
+  ASSERT_OK(Write(writer, 0, zeros));
+  const TimePoint start_time = cluster_->scheduler().GetTime();
+  EXPECT_EQ(Read(Open(AddUser(), /*is_writable=*/false), 0, 8).value(), zeros + "grated");
+  const int64_t latency_ms = (cluster_->scheduler().GetTime() - start_time) / 1ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency_ms, 2000), "latency_ms");
 }
 
 // Appenders and workers run beside the faults.
