@@ -79,6 +79,23 @@ Wrong guess: that a replacement has the same partitions. One with fewer left the
 
 On the Intel machine, one of four servers lost power under 8,400 MiB/s. The slowest write took 0.81 s. The rate then was 6,800 MiB/s: 108% of three quarters of the earlier rate, and 76% of the six drives' bandwidth.
 
+## Result
+
+Commit 81e5e6ed ran the unchanged `lab-burst.toml` with `--relay` on the EPYC machine. The checkpoint's figures omit the first 2 s. The readers' cover the whole run, and only two of the four jobs were recorded.
+
+| Run | MiB/s (7,950) | p99, ms (5) | Readers' p99 (30) | Slowest, ms | Cores: servers, clients | CPU s for each GiB; the relay's | Wait for the host, core-seconds |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 5,071 | 6.0 | 22, 23 | 67 | 16.1, 7.7 | 5.1; 2.2 | 49 |
+| 2 | 4,623 | 7.6 | 36, 28 | 54 | 17.4, 7.6 | 5.9; 2.1 | 5 |
+| 3 | 5,015 | 5.8 | 30, 33 | 26 | 16.9, 7.9 | 5.4; 2.1 | 6 |
+
+The readers had 17 to 18 ms [before](lab-workloads.md#writes). The hard disks were busier and the servers used up to two more cores than in the short runs, most in the slowest run. Migration during the burst is the likely cause; it was not traced.
+Placement is not the cause of the polling: without `load_aware_placement`, a short run gave 5,252 beside 5,322 MiB/s. A lone writer's median was 243 us (150).
+
+`main-job.toml`, cut to 15 s, gave 2,982 and 3,046 MiB/s, and 3,045 with the program from before these changes.
+
+One more round is left out, because the cores waited up to 500 s for the host in a run. There, `lab-burst` gave 2,976 MiB/s, and `main-job` 2,227 and 2,653 beside 2,268 and 2,328 before.
+
 ## Open
 
 - A read verifies and checksums its bytes on its partition's thread. Reads from flash were not measured.
