@@ -37,6 +37,14 @@ The leader logs a row for each base whose evictions have ended. Every 30 minutes
 - A restore takes a missing object for expired if its segment has a record and its bases reach as far. Only the tombstone, which lasts an hour, then reveals a deletion that has reached some groups but not the one that keeps the record.
 - If that group is lost, a backup from before the base does not find it.
 
+## A refusal that was not final
+
+The floor refuses an old layout only where the range has a gap. The client took that for final, and repeated the write under a new id, which filled the gap. A delayed first attempt
+then passed, and replaced a later acknowledged write, even in a file that had never migrated. A test on real processes found this with an interval of 2 s; the random runs had not,
+probably because it needs an older write in progress that keeps the id from being forgotten.
+
+Refusing every old layout would make overwrites depend on the leader. So the primary remembers the highest refused id of each client and file (`RefusedWrites`), for longer than an attempt can be delayed.
+
 ## Not done
 
 - An object that was truncated or sealed stays (OTHER360). Its generation shows a restore what it has lost, and its holes hide old data ends.

@@ -139,8 +139,14 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
   if (checked) checked = CheckRedundancy();
   if (checked && !status.version) checked = CheckWithdrawal(request);
   const std::optional<EvictionRecord> eviction = group_->disk.GetStore().FindEviction(object, request.offset);
-  if (checked && !status.version) checked = CheckWriteBase(group_->info, request, eviction);
   if (!checked) return done(ForwardError(checked));
+  const auto refuse_for_good = [&] {
+    refused_writes_.RecordRefusal(request, group_->disk.executor.GetTime());
+    done(ForwardError(checked));
+  };
+  if (!status.version) checked = refused_writes_.CheckWrite(request);
+  if (checked && !status.version) checked = CheckWriteBase(group_->info, request, eviction);
+  if (!checked) return refuse_for_good();
   // The base has the write, or a later one.
   if (status.version && eviction && *status.version <= eviction->version)
     return done(WriteReply{.data_end = GetCommittedDataEnd(object)});
@@ -161,7 +167,7 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
   if (status.version && HasExpired(*group_, request, payload.size(), *status.version))
     return done(WriteReply{.data_end = GetCommittedDataEnd(object)});
   if (!status.version) checked = CheckWriteFloor(*group_, request, payload.size());
-  if (!checked) return done(ForwardError(checked));
+  if (!checked) return refuse_for_good();
   // Otherwise a replacement would have data that is not the latest, and could keep none of the object's if
   // this disk lost the page.
   Result<bool> is_window_copied = false;

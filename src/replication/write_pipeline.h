@@ -13,6 +13,7 @@
 #include "protocol/layout.h"
 #include "replication/defragmenter.h"
 #include "replication/group_context.h"
+#include "replication/refused_writes.h"
 #include "replication/space_budget.h"
 #include "replication/uncommitted_copier.h"
 
@@ -141,6 +142,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   std::set<uint64_t> held_sequences_;
   absl::flat_hash_map<RequestKey, uint64_t> sequence_by_request_;
   std::map<RequestKey, TimePoint> withdrawal_times_;  // The end of the epoch fences their attempts too.
+  RefusedWrites refused_writes_;
   std::map<ObjectId, BusyObject> busy_objects_;
   const std::shared_ptr<SpaceBudget> space_ = std::make_shared<SpaceBudget>(group_);
   Defragmenter defragmenter_{group_, *this};

@@ -134,6 +134,34 @@ TEST_F(ExpiryTest, OldLayoutDoesNotWriteIntoARetiredRange) {
   ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
 }
 
+TEST_F(ExpiryTest, RefusedWriteStaysRefusedOnceItsRangeHasData) {
+  const auto captured = std::make_shared<std::optional<Message>>();
+  cluster_->network().InterceptOutgoing([captured](const InterceptedCall& call) {
+    if (call.request.type == WriteRequest::kType && !*captured) *captured = call.request;
+  });
+  const File writer = Open(AddUser());
+  OverwriteUnits(writer, 2);
+  MigrateAndExpire();
+  // An attempt with the old layout, of a client that has not completed the write.
+  WriteRequest request = Decode<WriteRequest>(captured->value().body).value();
+  request.id = {.client = ClientId{12345}, .sequence = 1, .completed_below = 1};
+  const ClusterMap map = cluster_->WaitUntilSettled().value().map;
+  const GroupInfo& group = *map.FindGroup(request.target.object.group);
+  request.target.epoch = group.epoch;
+  ProcessExecutor executor(cluster_->scheduler(), "router");
+  const auto transport = cluster_->network().CreateTransport(executor, "router", {.is_server = true});
+  const auto send_attempt = [&] {
+    return cluster_->WaitForCallback<WithPayload<WriteReply>>([&](auto done) {
+      SendRequest(*transport, map.FindDisk(group.members.front().disk)->address, Lane::kData, request,
+                  captured->value().payload, 10s, std::move(done));
+    });
+  };
+  EXPECT_ERROR(send_attempt(), ErrorCode::kStaleGeneration);
+  OverwriteUnits(writer, 3);
+  EXPECT_ERROR(send_attempt(), ErrorCode::kStaleGeneration);
+  ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+}
+
 TEST_F(ExpiryTest, OverwritesOfStoredDataNeedNoLeaderAfterTheFloorHasRisen) {
   const std::string other_data = data_;
   const File other = Open(AddUser(), /*is_writable=*/true, "other");
