@@ -1,7 +1,7 @@
 // Makes a refusal with kStaleGeneration final, although the state that caused it can change within the epoch.
 //
-// The client repeats such a write under a new id. If a delayed attempt of the old id were accepted afterwards, it
-// would replace later writes.
+// The client repeats such a write under a new id. If a delayed attempt of the old id were accepted
+// afterwards, it would replace later writes.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
