@@ -15,6 +15,8 @@ constexpr uint64_t kRefusalDivisor = 100;
 constexpr uint64_t kGrowthFactor = 4;
 // Other disks may have filled since a pass found nothing to discard.
 constexpr Duration kExhaustionValidity = 10s;
+// Steady removals elsewhere must not delay ENOSPC for ever.
+constexpr uint32_t kMaxExhaustedPassCount = 4;
 constexpr Duration kReportDelay = 2s;
 // A disk that is down confirms no deletion.
 constexpr Duration kMaxDeletionTime = 30s;
@@ -42,7 +44,7 @@ FileSystemUsage MeasureSpace(const ClusterState& cluster) {
 // Whether the deletion of `file` may give space to a disk that is nearly full.
 bool MayUseFullDisk(Transaction& transaction, const ClusterState& cluster, FileId file) {
   const Result<Inode> inode = LoadInode(transaction, file);
-  if (!inode || !inode->IsDormant() || !inode->first_segment) return false;
+  if (!inode || !inode->IsDormant()) return false;
   const ClusterMap& map = cluster.map();
   const auto is_full = [&](const DiskInfo& disk) {
     const std::optional<uint64_t> free_bytes = FindFreeBytes(cluster, disk);
@@ -57,7 +59,9 @@ bool MayUseFullDisk(Transaction& transaction, const ClusterState& cluster, FileI
     return true;
   auto groups = transaction.Get<std::vector<GroupId>>(MakeKey(Table::kFileGroups, file))
                     .value_or(std::vector<GroupId>());
-  for (const StripeTarget& target : inode->first_segment->targets) groups.push_back(target.group);
+  if (inode->first_segment) {
+    for (const StripeTarget& target : inode->first_segment->targets) groups.push_back(target.group);
+  }
   return std::ranges::any_of(groups, [&](GroupId id) {
     const GroupInfo* group = map.FindGroup(id);
     return group != nullptr && std::ranges::any_of(group->members, [&](const GroupMember& member) {
@@ -76,8 +80,10 @@ TrashReclaimer::TrashReclaimer(SpeculativeState& state, const ClusterState& clus
 bool TrashReclaimer::ReclaimForRequest(Transaction& transaction) {
   if (!IsSettled(transaction)) return true;
   const Counters counters = LoadCounters(transaction);
-  const bool is_exhausted = counters.last_trash_sequence == scanned_sequence_ &&
-                            state_.executor().GetTime() < exhaustion_time_ + kExhaustionValidity;
+  const bool may_have_new_trash =
+      counters.last_trash_sequence != scanned_sequence_ && exhausted_pass_count_ < kMaxExhaustedPassCount;
+  const bool is_exhausted =
+      !may_have_new_trash && state_.executor().GetTime() < exhaustion_time_ + kExhaustionValidity;
   has_refused_request_ = counters.trash_count != 0 && !is_exhausted;
   return has_refused_request_;
 }
@@ -105,7 +111,7 @@ void TrashReclaimer::StartPass() {
     const FileSystemUsage space = MeasureSpace(cluster_);
     const uint64_t min_free_bytes = space.capacity_bytes / kFreeSpaceDivisor;
     const uint64_t missing_bytes = min_free_bytes - std::min(min_free_bytes, space.free_bytes);
-    is_selective_ = missing_bytes == 0;
+    if (std::exchange(is_selective_, missing_bytes == 0) != (missing_bytes == 0)) previous_needed_bytes_ = 0;
     const uint64_t byte_count =
         std::max(missing_bytes, has_refused_request ? space.capacity_bytes / kRefusalDivisor : 0);
     // Sparse files free less than their size, so the amount grows while the passes gain under half of theirs.
@@ -118,6 +124,7 @@ void TrashReclaimer::StartPass() {
     previous_free_bytes_ = space.free_bytes;
     if (needed_bytes_ != 0) {
       scanned_sequence_ = counters.last_trash_sequence;
+      if (state_.executor().GetTime() >= exhaustion_time_ + kExhaustionValidity) exhausted_pass_count_ = 0;
       exhaustion_time_ = TimePoint::min();
     }
   }
@@ -145,7 +152,11 @@ void TrashReclaimer::DiscardPage(std::string first_key) {
   }
   if (!transaction.IsAborted()) transaction.Submit();
   if (count < kPageSize || transaction.IsAborted()) {
-    if (std::exchange(needed_bytes_, 0) != 0) exhaustion_time_ = state_.executor().GetTime();
+    if (std::exchange(needed_bytes_, 0) != 0) {
+      exhaustion_time_ = state_.executor().GetTime();
+      ++exhausted_pass_count_;
+      previous_needed_bytes_ = 0;
+    }
     is_pass_running_ = false;
     return;
   }

@@ -31,6 +31,7 @@ class TrashReclaimer {
   // When a pass last ran out of useful trash, and the latest removal that it knew.
   TimePoint exhaustion_time_ = TimePoint::min();
   uint64_t scanned_sequence_ = 0;
+  uint32_t exhausted_pass_count_ = 0;  // In close succession.
   std::vector<FileId> deleted_files_;
   TimePoint deletion_time_;
   TimePoint settle_time_ = TimePoint::min();

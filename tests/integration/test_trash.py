@@ -1,6 +1,7 @@
 """`fairfs trash`, with files that a mount or a command has removed."""
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import wait_until
@@ -148,6 +149,11 @@ def test_full_layout_leaves_the_trash_of_other_disks(start_cluster, tmp_path):
         (tmp_path / name).write_bytes(os.urandom(size))
     cluster.run("put", tmp_path / "other", "/other/file")
     cluster.run("rm", "/other/file")
-    status, output = cluster.try_run("put", tmp_path / "full", "/full/file", timeout_s=100)
+    with ThreadPoolExecutor() as pool:
+        put = pool.submit(cluster.try_run, "put", tmp_path / "full", "/full/file", timeout_s=100)
+        while not put.done():  # Steady removals must not withhold the error.
+            cluster.run("mkdir", "/busy")
+            cluster.run("rm", "/busy")
+    status, output = put.result()
     assert status == 1 and "No space" in output
     assert list_trash(cluster, "/other") == ["/other/file"]
