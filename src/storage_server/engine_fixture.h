@@ -11,9 +11,9 @@ namespace fairfs {
 
 class EngineFixture {
  public:
-  EngineFixture(ManualExecutor& executor, std::shared_ptr<BlockDevice> backing_device, const DiskModel& model,
-                const DiskEngineOptions& options)
-      : device_(executor, std::move(backing_device), model),
+  EngineFixture(ManualExecutor& executor, const std::shared_ptr<BlockDevice>& backing_device,
+                const DiskModel& model, const DiskEngineOptions& options)
+      : device_(executor, backing_device, model),
         fair_queue_(executor, {.policy = options.is_in_place_baseline ? SchedulingPolicy::kArrivalOrder
                                                                       : SchedulingPolicy::kGlobal}) {
     Store::Open(executor, device_, {}, [this](Result<std::unique_ptr<Store>> store) {

@@ -463,10 +463,10 @@ TEST_F(ChunkRepairTest, WipesInTurnKeepEveryBlockButTheUndecodableOnes) {
 
 TEST_F(ChunkRepairTest, DamageToDifferentBlocksOfOnePieceIsRepaired) {
   const ChunkId first = StartWithOneStripe().front();
-  for (uint8_t index = 0; index < kCode.GetWidth(); ++index)
+  const auto width = static_cast<uint8_t>(kCode.GetWidth());
+  for (uint8_t index = 0; index < width; ++index)
     CorruptChunk({first.set, first.base, index}, index / 2 * 8 * kKiB);
-  for (uint8_t index = 0; index < kCode.GetWidth(); ++index)
-    ListDamagedRanges({first.set, first.base, index});
+  for (uint8_t index = 0; index < width; ++index) ListDamagedRanges({first.set, first.base, index});
   RunFor(3s);
   EXPECT_OK(files_->CheckComplete());
   EXPECT_EQ(GetHealth().lost_count + GetHealth().degraded_count, 0);

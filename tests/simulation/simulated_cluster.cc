@@ -337,7 +337,7 @@ Result<void> SimulatedCluster::ScrubObjects(const ClusterMap& first_map) {
   ClusterMap map = first_map;
   Result<void> result;
   for (size_t index = 0; index < first_map.groups.size();) {
-    const Result<void> scrubbed = ScrubGroup(map, map.groups[index]);
+    Result<void> scrubbed = ScrubGroup(map, map.groups[index]);
     if (!scrubbed && scrubbed.error().code != ErrorCode::kCorrupt) {
       // A healthy group starts an epoch too, when the leader raises its floor.
       Result<ClusterStatus> status = context_.expiry_interval ? WaitUntilSettled() : ForwardError(scrubbed);
