@@ -100,11 +100,14 @@ Coroutine ChunkUpload::WritePiece(uint64_t offset, CodedPiece piece, WallTime or
 
 Coroutine ChunkUpload::Seal() {
   const SealChunkRequest request{creation_.target};
+  Callback<void> waiter;
+  seal_waiter_ = &waiter;
   const auto reply = co_await AwaitCallback<WithPayload<SealChunkReply>>(
       [&](auto resume) { Call(request, Buffer(), std::move(resume)); });
   if (reply) incarnation_ = reply->body.incarnation;
   const Result<void> result = seal_result_.emplace(reply ? Result<void>() : ForwardError(reply));
-  if (seal_waiter_) std::exchange(seal_waiter_, nullptr)(result);
+  seal_waiter_ = nullptr;
+  if (waiter) waiter(result);
 }
 
 void ChunkUpload::WaitForSeal(Callback<void> done) {
@@ -113,7 +116,7 @@ void ChunkUpload::WaitForSeal(Callback<void> done) {
                           FormatChunkId(creation_.description.id), missing_bytes_));
   }
   if (seal_result_) return done(*seal_result_);
-  seal_waiter_ = std::move(done);
+  *seal_waiter_ = std::move(done);
 }
 
 }  // namespace fairfs

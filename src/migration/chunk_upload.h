@@ -34,7 +34,8 @@ class ChunkUpload {
   const CreateChunkRequest creation_;
   uint64_t missing_bytes_;
   std::optional<Result<void>> seal_result_;
-  Callback<void> seal_waiter_;
+  // In the frame of Seal. The waiter owns this object, so as a member it would leak at shutdown.
+  Callback<void>* seal_waiter_ = nullptr;
   uint64_t incarnation_ = 0;
 };
 

@@ -111,13 +111,14 @@ Coroutine RebuildChunk(RebuildContext context, MemberId member, CodeSet set, Mis
       !checked)
     co_return done(ForwardError(checked));
   // The chunks come in order of age, so those of one job are likely to be deleted together.
-  const auto writer = peers.GetLocalChunks().CreateChunk(*description, kRepairJob, description->job.value);
+  auto writer = peers.GetLocalChunks().CreateChunk(*description, kRepairJob, description->job.value);
   if (!writer) co_return done(ForwardError(writer));
   const Result<bool> is_whole = co_await AwaitCallback<bool>(
       [&](auto resume) { CopyPieces(fetcher, **writer, is_move, std::move(on_fetched), std::move(resume)); });
   if (!is_whole) co_return done(ForwardError(is_whole));
-  const Result<void> sealed =
-      co_await AwaitCallback<void>([&](auto resume) { (*writer)->Seal(std::move(resume)); });
+  // The chunk then owns this coroutine, which would leak at shutdown if it also owned the chunk.
+  const Result<void> sealed = co_await AwaitCallback<void>(
+      [&](auto resume) { std::exchange(*writer, nullptr)->Seal(std::move(resume)); });
   if (!sealed) co_return done(ForwardError(sealed));
   if (!*is_whole) co_return done(tl::unexpected(fetcher.failure()));
   done(length);
