@@ -76,3 +76,77 @@ with files of 6,000 MiB and for 12 s:
 
 So the earlier 1,041 MiB/s of interleaved ranks probably came from that load. The stall is still unexplained. A reading of `chunk_reader.cc` and `chunk_read_ahead.cc` found no wait of that length.
 One untested lead is that admission may defer a read whose data is not yet fetched, and `ShouldHedge` ignores a request that is not in flight unless its disk is suspect. Repeated deferrals would thus be waits on an idle disk.
+
+## Commit 2fd9c0a7
+
+A release build ran unchanged workloads, one at a time, on a 32-core AMD EPYC virtual machine with 128 GiB that ran nothing else. Its host was shared. The figures come from `trace.csv`, as above. No request failed.
+In each of three rounds, 0e91892 ran `main-job`, and then 2fd9c0a7 ran `main-job`, `lab-burst`, `lab-sustained` and some of the single runs. 0e91892 has no flash.
+`mixed-lifetimes` did not fit in the time and **was not run**. CPU time for each GiB and the disks' counters were not recorded.
+
+The virtual CPUs waited far longer for the host than in the runs of ca56c93. The wait is known only for a commit's whole round, so it cannot be assigned to one workload.
+
+| Round | 0e91892: wait in core-seconds, duration in s | 2fd9c0a7 | Single runs |
+| --- | --- | --- | --- |
+| 1 | 79, 71 | 605, 449 | Reads, `blocking-*`, `main-job-nearline` |
+| 2 | 47, 53 | 92, 407 | `share*` |
+| 3 | 189, 55 | 144, 176 | |
+
+### The main job against its baseline
+
+| Commit | Round | MiB/s (2,975) | p99, ms: `analysis` (15), `explorer` (15), `stations` (20) | Slowest, ms (2,000) | Worst share (0.8) |
+| --- | --- | --- | --- | --- | --- |
+| 0e91892 | 1 | **2,884** | **19.5**, **16.7**, 15.5 | 1,171 | 0.99 |
+| | 2 | **2,874** | **18.7**, **17.4**, 15.4 | 1,254 | 0.99 |
+| | 3 | **2,551** | **26.2**, **21.7**, 19.1 | 1,374 | 0.99 |
+| 2fd9c0a7 | 1 | **2,974** | 14.8, 13.8, 13.5 | 1,905 | 0.99 |
+| | 2 | **2,926** | **17.7**, **16.6**, 14.9 | 1,620 | 0.99 |
+| | 3 | **2,833** | **19.6**, **18.6**, 17.1 | 1,476 | 0.99 |
+
+2fd9c0a7 has the higher rate and the lower p99s in each round, but the longer slowest request. The median rates differ by 1.8%, which is less than the baseline's range, so this shows no gain.
+All six rates are below the 2,986 to 3,024 MiB/s of ca56c93. That commit did not run here, so these runs cannot tell a regression since then from a busier host.
+
+### Flash and migration
+
+| `lab-burst` | MiB/s (7,950) | p99, ms (5) | Readers' p99 (30) | Slowest, ms (2,000) | Minutes for 40 TB, extrapolated (5) |
+| --- | --- | --- | --- | --- | --- |
+| 1 | **1,758** | **24.3** | **31.0** | 71 | **22.6** |
+| 2 | **5,266** | **6.0** | 27.1 | 141 | **7.5** |
+| 3 | **5,399** | 4.7 | **34.1** | 142 | **7.4** |
+
+The last column is 5 minutes times 7,950 over the rate, which assumes that 16 times the servers and ranks give 16 times the rate.
+Run 1 is in the round with the most waiting for the host. That may explain it, but it was not traced.
+
+| `lab-sustained` | MiB/s (1,500) | Small writer: MiB/s (2.9), p99 in ms (3) | Readers' p99 (30) | Slowest, ms (2,000) |
+| --- | --- | --- | --- | --- |
+| 1 | **1,270** | 3.11, **17.9** | **31.6** | 995 |
+| 2 | **1,264** | 3.11, **12.9** | **32.3** | 932 |
+| 3 | **1,329** | 3.11, **9.6** | **33.2** | 914 |
+
+These are better than the runs of ca56c93, but worse than the [shortened runs at real-time priority](sustained-writes.md#result), which had 1,368 to 1,493 MiB/s and a small writer's p99 of 3.3 to 7.0 ms.
+
+| One run each | MiB/s | Slowest, ms |
+| --- | --- | --- |
+| `lab-restart-segmented` | 2,076 (1,760) | 920 |
+| `lab-restart-interleaved` | 2,284 (1,760) | 423 |
+| `lab-two-failures` | 1,561 (800) | 2,302 (3,000) |
+
+The mean of `lab-two-failures` includes the 10 s before the failures; the rate after them was not recorded. Its slowest request was 608 ms with ca56c93.
+
+### Fairness
+
+One run each. `main-job-nearline` and the `share` workloads are not in `workloads/`.
+
+| Workload | MiB/s, or worst share | Slowest, ms (2,000) |
+| --- | --- | --- |
+| `blocking-writers` | Ranks 215 (205), stream 73 (42) | 1,213 |
+| `blocking-collective` | Ranks **251** (293), stream 86 (42) | 1,410 |
+| `main-job-nearline` | Share 0.93 (0.8) | 1,542 |
+| `share2-equal-readers` | Wide 128 (28), narrow 44 (28) | **3,231** |
+| `share2-narrow-writer` | Stream 62 (16), narrow 27.5 (24) | **2,084** |
+| `share2-other-replica-idle` | Stream **26.7** (120), narrow 27.2 (24) | **2,107** |
+| `share2-wide-overwriter` | Wide 38.9 (21), narrow 23.1 (21) | 1,614 |
+| `share7-segmented-checkpoint` | Checkpoint **66** (73), narrow 27.5 (24) | 1,643 |
+| `share8-restart-reads` | Share 0.97 (0.8) | 1,624 |
+
+Two are worse than in all [three runs of 2355ea1](gathered-requests.md#on-real-processes): `share2-equal-readers` held in each, and the stream of `share2-other-replica-idle` had at least 89 MiB/s.
+Both ran in the round with the least waiting for the host, and may be regressions. Neither was repeated or traced.
