@@ -60,6 +60,18 @@ The first 48 seeds of the manual's sweep. Variants differ by two or three mixes 
 
 The same fix raised the blocking writers of SHARE166 to 0.78 to 0.84 of their share (10 seeds), so that bug stays open. The restart of SHARE8 with 24 ranks takes 1.59 to 1.78 s (9 seeds).
 
+## A regression for readers
+
+The test of an even part first applied to readers too. On real processes, the stream of `share2-other-replica-idle` then waited up to 15 s, which no test in virtual time showed.
+Probably a starved reader's window shrinks to one request, so the disk sees too few pending bytes to grant the overdraft that would end the wait. Readers are now exempt again; they still need spare disks.
+
+| Slowest request of the wide reader, on a busy machine | Before the estimate | With the test | Without it |
+| --- | --- | --- | --- |
+| `share2-other-replica-idle` | 1.5 to 1.8 s (7 runs) | 2.1 to 15.2 s (7) | 1.6 to 2.0 s (5) |
+| `share2-equal-readers`, either job | 1.6 to 1.9 s (3) | 1.6 to 4.4 s (3) | 1.6 to 1.9 s (6) |
+
+The figures of these workloads for [commit 2fd9c0a7](lab-workloads.md) precede this fix. No test covers it yet.
+
 ## Wrong guesses
 
 - We trusted the estimate alone to protect a limit. It omits writes that wait for their commit, so a writer with 1.9 s of its limit in flight got 121% of it in one of three real runs.

@@ -109,11 +109,13 @@ bool NeedsOverdraft(const Flow& flow) {
   if (flow.gathering.has_end_to_end_deadline ||
       HasLessInFlight(flow, kMaxInFlightSeconds, flow.GetShareCostPerSecond()))
     return true;
+  const bool is_mean_wait_short = mean_wait_seconds < kMaxGatheredMeanWaitSeconds;
+  // A starved reader's requests wait behind its client's window, where `pending_bytes` misses them.
+  if (flow.is_reading) return is_mean_wait_short && HasSpareDisks(flow);
   // The mean wait alone is also short in the first second of a deep queue on all disks.
-  const bool is_gathered = mean_wait_seconds < kMaxGatheredMeanWaitSeconds &&
-                           flow.in_flight.pending_bytes * flow.estimator.disk_count() >=
-                               kMinGatheredRatio * flow.in_flight.cluster_pending_bytes;
-  return flow.is_reading ? is_gathered && HasSpareDisks(flow) : is_gathered || IsLeaving(flow);
+  const bool has_most_requests = flow.in_flight.pending_bytes * flow.estimator.disk_count() >=
+                                 kMinGatheredRatio * flow.in_flight.cluster_pending_bytes;
+  return (is_mean_wait_short && has_most_requests) || IsLeaving(flow);
 }
 
 double ComputeMinLatencySeconds(const Flow& flow, double debt_seconds, TimePoint now) {
