@@ -2,6 +2,7 @@
 
 One file for each design decision: the problem, the options with their figures, and what failed. Files describe their time;
 the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each bug, mostly named by its id.
+The developers, testers, reviewers and auditors that these files mention are models.
 
 ## Scheduling
 
@@ -14,8 +15,10 @@ the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each
 - [Blocking jobs beside a stream](blocking-jobs.md)
 - [Requests that gather at one disk](gathered-requests.md)
 - [Measuring what a job has in flight](bytes-in-flight.md)
+- [Requests behind a client's window](client-window.md)
 - [A light job kept its excess share of the metadata log](metadata-log-share.md)
 - [The gap between the model and real processes](cpu-scheduling.md)
+- [The failures that the baselines show](policy-scenarios.md)
 - [The baseline](baseline.md)
 
 ## Disks and the store
@@ -26,6 +29,8 @@ the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each
 - [The stripe unit, and the log against writes in place](stripe-unit.md)
 - [The store](store.md)
 - [The cleaner](cleaner.md)
+- [A disk returns without a restart of its server](disk-return.md)
+- [Which node and which file cause a load](load-sources.md)
 - [Data of different lifetimes](lifetimes.md)
 - [Full disks: members reserve space](full-disks.md)
 - [Late disks, blocking I/O and descriptor shortages](disk-access.md)
@@ -74,7 +79,6 @@ the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each
 - [Appends whose client stalls or dies](appends.md)
 - [Archive copies](archive-copies.md)
 - [The trash](trash.md)
-- [The failures that the baselines show](policy-scenarios.md)
 - [Maintenance, and the node key](maintenance-and-node-key.md)
 - [Leases, and the kernel's pages and size](leases.md)
 - [The leader's steady load from leases](lease-load.md)
@@ -93,9 +97,12 @@ the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each
 - [The mount: parallel writers of one file](fuse.md)
 - [The kernel's size and pages, second design](kernel-size.md)
 - [Page leases, and sizes by notification](page-leases.md)
+- [The kernel's entry and attribute timeouts](kernel-timeouts.md)
+- [The open losses and wrong answers](open-wrong-answers.md)
 - [io_uring's offsets, and testing the kernel at mount time](kernel-traits.md)
 - [Waiting for the kernel to apply a reply](inode-lock-wait.md)
 - [Large calls and read-ahead through the mount](large-calls.md)
+- [A client for other distributions](portable-client.md)
 - [Restarting a mount](mount-restart.md)
 
 ## Measurements
@@ -104,9 +111,11 @@ the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each
 - [The storage server's data path on flash](flash-data-path.md)
 - [Partitions of flash drives](flash-partitions.md)
 - [The lab's workloads on an idle machine](lab-workloads.md)
+- [Thirty minutes with a fault each minute](soak.md)
+- [What limits `lab-burst`](burst-profile.md)
 - [The speed of everyday work](everyday-speed.md)
-- [The kernel's entry and attribute timeouts](kernel-timeouts.md)
 - [What broke only at scale](scale.md)
+- [Three questions for separate machines](separate-machines.md)
 - [Comparing with Ceph and GlusterFS](peers.md)
 - [Local clusters and the benchmark](local-cluster-and-benchmark.md)
 - [Performance of release 0.1.0](performance-0.1.0.md)
@@ -121,5 +130,4 @@ the [manual](../docs/) describes the present. [bugs/](bugs/) has a file for each
 - [The scripts of reported bugs](bug-scripts.md)
 - [Flaky tests and their causes](flaky-tests.md)
 - [The time of CI](ci-time.md)
-- [A client for other distributions](portable-client.md)
 - [`test_umount_stores_buffered_data_of_killed_process` failed once](pause-of-servers-in-tests.md)

@@ -40,9 +40,9 @@ The longest calls include outages of 5 s. The machine's load average was up to 8
 | 3 | **Metadata servers did not reconnect to restarted etcd members**: after an outage of all members, for 20 to 47 s under load and for over 120 s when idle. gRPC advances the TLS handshake of a failed channel only every 5 s unless a thread waits on it. | The record's longest calls | Fixed: 0.7 s |
 | 4 | After a restore, a file that grew after the backup keeps objects that no layout names. If a new layout picks the same group, their bytes and size can reappear. | Reading; it is how finding 1 showed | Confirmed, and worse: `stat` gave 100 bytes, `cat` 1 MiB, and a read of the whole file hung. Fixed: restored groups take no new segments, and restored sizes are inexact. Truncating every file instead would destroy acknowledged data |
 | 5 | Two concurrent `rename(a, b)` can both succeed if one uses a mount: the kernel finds one inode under both names and sends no request. | The record | Fixed later (fuse.md); the checker allowed it until then |
-| 6 | On nearly full disks of 128 MiB, a writer with 64 MiB of write-behind waited until another file was deleted, instead of getting `ENOSPC`. The likely cause is that each group counts only its own writes in flight, and a copy that does not fit is retried without end. | By hand | Fixed in two steps: counting for the whole disk still left it in 5 of 32 runs, so writes now also leave headroom |
-| 7 | An `O_APPEND` write of 1 MiB from an unaligned buffer is split by the kernel, and was interleaved. | By hand | The manual is corrected |
-| 8 | The position after an `O_APPEND` write omits other mounts' appends. | By hand | Documented |
+| 6 | On nearly full disks of 128 MiB, a writer with 64 MiB of write-behind waited until another file was deleted, instead of getting `ENOSPC`. The likely cause is that each group counts only its own writes in flight, and a copy that does not fit is retried without end. | A one-off run | Fixed in two steps: counting for the whole disk still left it in 5 of 32 runs, so writes now also leave headroom |
+| 7 | An `O_APPEND` write of 1 MiB from an unaligned buffer is split by the kernel, and was interleaved. | A one-off run | The manual is corrected |
+| 8 | The position after an `O_APPEND` write omits other mounts' appends. | A one-off run | Documented |
 | 9 | `stat` through a mount failed with `ESTALE` in 2 of 12,384 calls on names: other clients deleted the file between the kernel's lookup and its request for attributes, twice in a row, and the kernel retries once. | The record | Fixed later (fuse.md); the checker allowed it until then |
 
 ## Promises
@@ -64,8 +64,8 @@ The longest calls include outages of 5 s. The machine's load average was up to 8
 | Damaged data is served from the other copy, never as zeros | Reads during corruption; `fsck` | Holds. Most random damage hits dead log space |
 | Old and blank disks, metadata directories and etcd members catch up first | All checks above, during those faults | Holds |
 | Reads and overwrites of open files continue without metadata servers or etcd | Each interface completes both inside the outage | Holds |
-| A full file system gives `ENOSPC`, keeps its data, and frees all space on deletion | By hand: three fills with blocking writes | Holds; finding 6 |
-| Replacing a file by `rename` is atomic for readers on another mount | By hand: 363 opens and stats | Holds |
+| A full file system gives `ENOSPC`, keeps its data, and frees all space on deletion | A one-off run: three fills with blocking writes | Holds; finding 6 |
+| Replacing a file by `rename` is atomic for readers on another mount | A one-off run: 363 opens and stats | Holds |
 | A restored backup gives a working file system | `test_restore.py` | Findings 1 and 4 |
 
 ## Not checked
@@ -184,8 +184,8 @@ The longest call took 54 s, across staggered restarts on a machine with a load a
 | --- | --- | --- | --- |
 | 1 | **A damaged index page destroyed the object while the intact copy was only offline.** The lost piece had a newer version than that copy. | Reading, then a scenario | Fixed if the returning disk has missed no write to the object; otherwise a documented limit |
 | 2 | **An acknowledged write was lost** when an old image undid the seal of an object that had been truncated in an earlier epoch. The merge ignored the seal's generation together with the truncation's. | Reading, then a scenario | Fixed |
-| 3 | The kernel's size of 2^62 reached programs: two mounts held one lock relative to `SEEK_END`; also the position after `RWF_APPEND`, `RLIMIT_FSIZE`, `FIONREAD` and `AT_STATX_DONT_SYNC`. | By hand | The lock is fixed. The rest is documented |
-| 4 | A first `sendfile` hung for good: two size probes shared the root directory's lookup mutex. | By hand | Fixed before it was merged |
+| 3 | The kernel's size of 2^62 reached programs: two mounts held one lock relative to `SEEK_END`; also the position after `RWF_APPEND`, `RLIMIT_FSIZE`, `FIONREAD` and `AT_STATX_DONT_SYNC`. | A one-off run | The lock is fixed. The rest is documented |
+| 4 | A first `sendfile` hung for good: two size probes shared the root directory's lookup mutex. | A one-off run | Fixed before it was merged |
 | 5 | A writer that reaches storage but no metadata server acknowledges writes while other mounts' pages stay old. They stayed old after its return too. | Reading, then a TCP relay on a cluster without authentication | The second part is fixed. **The first breaks promise 2 for page reads**, and is a documented assumption |
 | 6 | An old image brought back the objects of deleted files, and `fsck` failed for good. | The record | Fixed |
 | 7 | **A page fault hung for good** if the lease expired during an invalidation. | The record, in 3 of 3 runs | Fixed; 0 of 4 runs |
@@ -311,3 +311,111 @@ The audits passed while WRONG1, WRONG3 and LOSS1 existed. The workloads `rewritt
 faults were added for them. On 0.2.0 with `expire_sessions`, one run showed 3 old reads and 2 wrong sizes of a mount, and two runs
 of `descriptors` alone showed 15 and 14 lost sizes. A first version of `descriptors` found nothing, because one large read
 returns the data behind a lost size; it now asks for the size.
+
+## Sixth audit: pools, codes and migration
+
+A sixth auditor, a model that wrote none of the product, had 75 minutes for dcd51d5f and its first fixes. To repeat the audit, as root, in 11 to 13 minutes with 14 GiB of memory and 6 GiB of disk:
+
+```sh
+/usr/bin/python3 tests/audit/migration_audit.py --suite --seed 1 --output /tmp/audit   # FAIRFS_BUILD names another build
+```
+
+### Method
+
+Each daemon and mount has its own network namespace. There are 7 or 11 storage servers with one modelled hard disk and one flash drive each, 3 metadata servers and 3 etcd members.
+Migration is constant: `cold_age_s` is 1, the flash of 64 to 256 MiB fills up, and three processes repeat `fairfs migrate`. The clients are those of `audit.py`, and these:
+
+| Workload | Calls |
+| --- | --- |
+| `modelled` | One call at a time through the library, two mounts or a command: write, append, truncate, read, rename, remove, restore from the trash, migrate. Handles stay open across migrations. The checker replays the file exactly |
+| `migrated_overwrites` | Overwrites of migrated data that continue while two servers or all flash drives are destroyed |
+| `archive` | Reads of files of 1,000 bytes to 19 MiB that migrated before the first fault |
+
+The faults kill, pause, cut off (both ways, one way, with resets or 30% loss), wipe, roll back, damage and drain servers, change the code, and kill, pause and restart clients.
+Each kill of a storage server drops the unflushed writes of both its disks. A fault follows the last one after 1 to 4 s; only those that destroy data wait for `healthy`.
+Each run ends with a power loss and `fsck`. Some then migrate everything and read it after each of these steps: two servers are destroyed; the others lose power; a third is killed;
+the two are replaced; three are destroyed. The machine's load average was 50 to 130 on 32 cores.
+
+`test_migration_audit.py` has 11 forged records that the checker must reject. Two bugs were also planted in the worker, each for 25 s of faults:
+ignoring every 16th old base gave 101 violations, and evicting 50 versions too many gave 429.
+
+| Seeds | Code | Faults | Calls | `migrate` commands that encoded data | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 1, 10, 12: all workloads | dcd51d5f | 90 | 295,284 | 1,755 | 0 |
+| 21, 23: `modelled`, with repeated losses of two servers or all flash | dcd51d5f | 43 | 17,834 | 548 | LOSS400 |
+| 31, 35 (with session expiry), 61 (with streams of up to 400 MiB, whose 51,244 reads and writes are not counted here) | dcd51d5f, with eviction records that expire after 3 s | 91 | 233,787 | 1,451 | 0 |
+| 25, 51: repeated losses, after a migration and during overwrites | 7c735e8a | 48 | 37,738 | 970 | 0 |
+| The suite from 100, and 71 with 8+2 | 0fff9a13 | 184 | 411,865 | 3,158 | WRONG402, OTHER403 |
+| The suite from 200 | fdc73d74 | 132 | 283,103 | 2,543 | 0 |
+| All 21 runs | | 588 | 1,279,611 | 10,425 | |
+
+No read of these runs returned wrong bytes or a wrong size. Seed 33 is omitted: its client did not repeat a `trash restore` that had given up after the documented 15 s, and then
+disagreed with its own model. Seed 11 was stopped early, because two full runs at once took too much memory.
+
+**The simulator.** On dcd51d5f, 2 of the seeds 1 to 10,000 of `fairfs_simulate --migration` failed, in 9.6 million operations and 695,228 bases. In seeds 5074 and 6485 a read without a hole
+returned the right bytes, but stalled for 5.3 and 8.1 s in a healthy cluster. Both ran after a client was killed, while a round was pending. That fits OTHER361; the zero byte was not confirmed.
+
+### Findings
+
+| Id | Finding | Found by | State |
+| --- | --- | --- | --- |
+| [LOSS400](bugs/loss400-base-stays-reopened.md) | **Migrated data gave `EIO` for good after two losses**, because a write that a truncation had removed left its base reopened, also after another `migrate` | Seed 21, then a script | Fixed for the command; open for automatic migration |
+| [OTHER401](bugs/other401-short-first-segment-stays-on-flash.md) | A short first segment of a large file did not migrate by itself if it was written after the rest had. It stayed on two flash drives | Reading `backlog.cc`, then a script | Fixed for a rewrite; open for a first write |
+| [WRONG402](bugs/wrong402-find-omits-file-without-any-chunk.md) | After the accepted loss of all three copies of a small migrated file, reads gave `EIO`, but `find --damaged` omitted it | Seed 101, then a script | Fixed; `status` and `fsck` still report nothing |
+| [OTHER403](bugs/other403-fsck-reports-damaged-orphan-chunk.md) | `fsck` failed for a damaged chunk of a deleted base that had not been collected yet | A script. Seed 71 gave the same message, but its base's state was not recorded | Fixed |
+
+All four scripts pass on f5b35a98, on which the suite has not run. On full disks, `fairfs migrate /` of 83 files reported no progress for over 90 s before it named the cause. The first attempt at OTHER401 passed, because the eviction of a full first segment keeps its data end.
+
+### Promises
+
+The counts cover all 21 runs. "Holds" means that they show no violation.
+
+| | Promise | Source | Check | Result |
+| --- | --- | --- | --- | --- |
+| 1 | An acknowledged write survives the loss of a server | README, guarantees | Every later read, after kills, wipes and old images | Holds |
+| 2 | It survives a power loss of the cluster | The same | 54 power losses of all storage servers; all kills together dropped 939 unflushed writes | Holds; etcd and RocksDB keep their page cache |
+| 3 | It is on two servers at its acknowledgement | The same | Only through 1 and 2; no disk was searched | |
+| 4 | Reads and sizes are current on every client | The same | Linearizability, and exact models | Holds |
+| 5 | A stripe unit is atomic, and a retry takes effect once | The same | `overwrite`, also with killed writers | Holds |
+| 6 | A failure causes a delay or an error, never a wrong answer | The same | Any error or difference is a violation, except as in 15 to 17 | Holds |
+| 7 | A backlogged job gets 80% of its share; idle bandwidth is shared; there is no central scheduler | README, fairness | Not checked: the machine was too busy | |
+| 8 | No request waits over 2 s on a healthy server | The same | Not checked | |
+| 9 | Reservations, limits, accounts, background weights; migration is charged to its job | Fairness, pools | Not checked | |
+| 10 | Failover after 1.4 s, relays, hedged reads, repair times | Guarantees, pools | Only that every call ends. The longest took 26 s, with a partition of 24 s | |
+| 11 | An old or blank disk, metadata server or etcd member catches up first | Guarantees, operations | 14 old images of storage servers, 57 wipes | Holds |
+| 12 | Damage is repaired or gives `EIO`, and `fsck` passes afterwards | The same | 16 times 40 damaged blocks | Holds, but OTHER403 |
+| 13 | Migration changes no byte, time or quota usage | Pools | All reads; 4,307 comparisons of attributes; 3 of `quota list`, on full disks | Holds |
+| 14 | Closed files migrate by themselves | Pools | A one-off script with 50 files and default settings | Holds, but OTHER401 |
+| 15 | Migrated data, small files included, survives any two servers, or all flash | Pools, library | 2,423 calls with two servers destroyed; 50 more losses under load. The script of 14 killed all 21 pairs of servers with three hard disks, after a replacement and two drains | Holds, but LOSS400; one hole waited twice (HANG290) |
+| 16 | A third loss gives `EIO`, never wrong bytes | Pools | 2,956 calls, of which 572 gave `EIO`, and 8 timed out for an unavailable group | Holds |
+| 17 | A lost overwrite of migrated data gives `EIO` until it is overwritten | Library | 31 losses and 37,405 reads, of which 2,980 gave `EIO`; none at the end | Holds |
+| 18 | `status`, `fsck` and `find --damaged` report lost data | Operations | Each file with `EIO` must be listed | WRONG402 |
+| 19 | Full flash spills, and `ENOSPC` needs full hard disks | Pools | No `ENOSPC` under load. A one-off script filled both pools to 99% three times, wiped a server twice, read everything and got all space back | Holds |
+| 20 | A drain or a change of the code fails no request | Operations, pools | 14 drains and 17 changes under load | Holds |
+| 21 | After a metadata restore, old segments have their newer data or give `EIO` | Operations | A one-off script: 80 files with random changes and migrations around one backup, 6,504 reads | Holds |
+| 22 | Appends are atomic, ordered and take effect once | Library, mount | `append` and `modelled` | Holds |
+| 23 | Truncated data does not return, and holes read as zeros | Library | `extend`, `sequential` and `modelled` | Holds |
+| 24 | Names are linearizable, and an open removed file stays usable | Mount | `names` and `sequential` | Holds |
+| 25 | The trash restores a file | Commands | 1,093 restores of files in all states of migration | Holds |
+| 26 | Locks exclude across clients | Library, mount | `fcntl` and `flock`, without session expiry | Holds |
+| 27 | Caches, mappings and all read paths are current; a follower sees a prefix | Caching, mount | `cached`, `rewritten`, `mapped`, `racing` and `follow` | Holds |
+| 28 | Write-behind and read-ahead keep 1 and 4 | Library, mount | The streams | Holds |
+| 29 | Handles survive a session expiry and a `remount` | Library, mount | 7 expiries and 11 remounts | Holds |
+| 30 | Open files work without metadata servers; lost locks give `EIO` | Library, mount | Not checked | |
+| 31 | Maintenance, rebalancing, upgrades, quota limits, the scrub's period, slow disks | Operations | Not checked | |
+| 32 | Job names, unsupported features, MPI, old kernels | Mount | Not checked | |
+
+Also not checked: five metadata hosts, racks, a base of several full stripes, clock drift, hung disks, and a real power loss.
+
+### Repetition on be60a179
+
+Another model ran the unchanged suite once with `--seed 300`, at a load average of up to 280. It took under 11 minutes, and ended with "0 of 5 runs failed".
+
+| Seed | Faults | Calls | Violations | Longest call |
+| --- | --- | --- | --- | --- |
+| 300 | 32 | 130,680 | 0 | 8.7 s |
+| 301 | 32 | 13,345 | 0 | 9.6 s |
+| 302 | 29 | 115,250 | 0 | 11.7 s |
+| 303 | 29 | 17,923 | 0 | 6.6 s |
+| 304 | 14 | 50,543 | 0 | 8.5 s |
+| All | 136 | 327,741 | 0 | |

@@ -170,3 +170,10 @@ has listed its root (`is_warm`). Two were not: a pause now waits until a thread 
 Each row ran once after the port, six at a time, at a load average of 50 to 100 on 32 cores, with the programs of the start of 0.4.0. No script crashed.
 Two manual scripts found open bugs, WRONG185 and HANG186. Two scripts of WRONG69 failed, and pass since its guards were deleted. `load_from_growing_file_gives_sigbus`
 had one signal, which is the open WRONG63. `listing_of_moved_directories_is_quadratic` measured a ratio of 13.8 against its limit of 5; it then passed once with each harness, so the cause is probably the load.
+
+## All manual scripts on commit be60a179
+
+131 of the 133 passed, seven at a time at a load average of 90 to 160.
+
+- `listing_of_moved_directories_is_quadratic` judges a time, and got a ratio of 7.1 against its bound of 5. One run on a nearly idle machine gave 1.6. It has failed under load before.
+- `load_from_growing_file_gives_sigbus` got three `SIGBUS` after stalls of 2 to 4 s. That fits the open part of WRONG63, an overloaded node. No complete run on an idle machine confirms it.

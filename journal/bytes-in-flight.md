@@ -70,7 +70,7 @@ Probably a starved reader's window shrinks to one request, so the disk sees too 
 | `share2-other-replica-idle` | 1.5 to 1.8 s (7 runs) | 2.1 to 15.2 s (7) | 1.6 to 2.0 s (5) |
 | `share2-equal-readers`, either job | 1.6 to 1.9 s (3) | 1.6 to 4.4 s (3) | 1.6 to 1.9 s (6) |
 
-The figures of these workloads for [commit 2fd9c0a7](lab-workloads.md) precede this fix. No test covers it yet.
+The figures of these workloads for [commit 2fd9c0a7](lab-workloads.md) precede this fix. `BottleneckTest.ReaderGetsAnOverdraft*` covers it, and [the guess about the window was wrong](client-window.md#wrong-guesses).
 
 ## Wrong guesses
 

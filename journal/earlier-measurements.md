@@ -1,6 +1,6 @@
 # Earlier measurements
 
-These figures stood in the manual until 0.4.0. They are of releases 0.1.0 to 0.3.0, and each section is as it was written then.
+These figures stood in the manual until 0.4.0. They are of releases 0.1.0 to 0.3.0 or of later commits, and each section is as it was written then.
 Unless it says otherwise, the machine and the method are those of [the workloads](../docs/performance.md#workloads).
 
 ## Against release 0.2.0
@@ -728,3 +728,66 @@ Each system has two durable replicas on 8 servers with one **modelled** or unthr
 and GlusterFS 10.3, through libgfapi. On `main-job-small` fairfs had **2.2** times Ceph's bandwidth at **0.39** of its read p99. Restarts were **2.3** times as fast as the better peer's, and
 sequential I/O **1.1 to 1.4** times. Ceph had a faster `cp` on a mount, and once the lower p99. Real hardware would favour the peers more, because the model has no drive cache and Ceph had no SSD for its log.
 The journal has the [figures and the set-up](earlier-measurements.md#against-other-file-systems).
+
+## Everyday work with release 0.3.0, and with the first flash pools
+
+The 32-core machine runs the mount, 8 **modelled** disks and the metadata servers, whose state is in memory.
+Each figure is the median and range of three runs. The first table is of release 0.3.0.
+
+| Work | fairfs | Local | Target |
+| --- | --- | --- | --- |
+| Opening 500 uncached NetCDF-4 files of 1 MiB with xarray | 8.4 s (8.1-8.6) | 1.5 s | 12 s |
+| `ncra` of them | **8.3 s** (8.1-8.4) | 1.9 s | 6 s |
+| The same beside a checkpoint of 347 MiB/s | 10.5 s (10.1-10.6) | | 1.5 times as long |
+| `ls -l` of 20,000 files, uncached | **3.2 s** (3.2-3.4) | | 1 s |
+| `find -mtime` of them | **1.63 s** (1.58-1.81) | | 1 s |
+| `du` of them | **1.67 s** (1.57-1.85) | | 1 s |
+
+The second has `--flash --ranks 16 --scale 0.5`, at real-time priority on a busy machine. A commit of 1.3 ms [bounds the creates](everyday-speed.md#with-a-flash-pool).
+
+| Work | fairfs | Target |
+| --- | --- | --- |
+| Warm `stat` from Python | 3.8 us (3.7-4.0) | 5 us |
+| Second `import xarray` | 1.4 times local (1.2-1.6) | 1.7 |
+| Classic NetCDF | 36 MiB/s (36-39) | 25 |
+| With write-behind | **136 MiB/s** (128-139) | 150 |
+| `tar x` of 2 KB files | **249/s** (236-265) | 600 |
+| Empty files, a directory for each rank | **4,690/s** (4,350-4,770) | 8,000 |
+| Small files in one directory | **473/s** (455-481) | 2,000 |
+| With `--mounts 16 --scale 1` | 2,840/s (2,680-2,880) | 2,000 |
+| "database is locked" in 200 SQLite transactions of 8 workers | **1** (0-1) | 0 |
+
+## Policies with commit 967da5f
+
+Each row is one run of commit 967da5f on an 8-core virtual machine with 3% steal time, so small differences mean nothing.
+
+| A wide burst beside a narrow job                | narrow before the burst, MiB/s | narrow in the burst, MiB/s | wide, MiB/s | slowest narrow request, ms |
+| ----------------------------------------------- | ------------------------------ | -------------------------- | ----------- | -------------------------- |
+| `policy=arrival, load_aware_placement=false`    | 61                             | 6                          | 241         | 701                        |
+| `policy=per_server, load_aware_placement=false` | 60                             | 29                         | 137         | 363                        |
+| `load_aware_placement=false`                    | 61                             | 48                         | 62          | 547                        |
+| `default`                                       | 61                             | 60                         | 182         | 97                         |
+
+| Interleaved 64 KiB pieces | MiB/s | of the limit | seeks/s of each disk | p99, ms |
+| ------------------------- | ----- | ------------ | -------------------- | ------- |
+| `policy=in_place`         | 48    | 9%           | 193.1                | 411     |
+| `default`                 | 474   | 93%          | 1.0                  | 61      |
+
+| Operations that span all servers | stretch | mean latency, ms | p99, ms |
+| -------------------------------- | ------- | ---------------- | ------- |
+| `ordering_keys=false`            | 1.28    | 135              | 508     |
+| `default`                        | 1.16    | 118              | 388     |
+
+| Equal weights across a restart of all servers | wide : half before the restart, MiB/s | in the last 4 s |
+| --------------------------------------------- | ------------------------------------- | --------------- |
+| `policy=per_server`                           | 182 : 61                              | 155 : 62        |
+| `job_counters=false`                          | 172 : 68                              | 138 : 71        |
+| `default`                                     | 136 : 106                             | 112 : 98        |
+
+## Polls of library clients
+
+The polls of 4,000 clients that read ahead took about 15% of a core of the metadata leader.
+
+## Blocking ranks without flash
+
+Extrapolated from 531 MiB/s on 96 modelled 7,200 rpm disks, 2,000 blocking ranks needed 75 minutes for 40 TB.

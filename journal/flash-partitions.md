@@ -89,7 +89,7 @@ Commit 81e5e6ed ran the unchanged `lab-burst.toml` with `--relay` on the EPYC ma
 | 2 | 4,623 | 7.6 | 36, 28 | 54 | 17.4, 7.6 | 5.9; 2.1 | 5 |
 | 3 | 5,015 | 5.8 | 30, 33 | 26 | 16.9, 7.9 | 5.4; 2.1 | 6 |
 
-The readers had 17 to 18 ms [before](lab-workloads.md#writes). The hard disks were busier and the servers used up to two more cores than in the short runs, most in the slowest run. Migration during the burst is the likely cause; it was not traced.
+The readers had 17 to 18 ms [before](lab-workloads.md#writes). The hard disks were busier and the servers used up to two more cores than in the short runs, most in the slowest run. Migration during the burst is the cause, as [a later profile](burst-profile.md#the-readers-p99) shows.
 Placement is not the cause of the polling: without `load_aware_placement`, a short run gave 5,252 beside 5,322 MiB/s. A lone writer's median was 243 us (150).
 
 `main-job.toml`, cut to 15 s, gave 2,982 and 3,046 MiB/s, and 3,045 with the program from before these changes.

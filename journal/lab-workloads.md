@@ -150,3 +150,80 @@ One run each. `main-job-nearline` and the `share` workloads are not in `workload
 
 Two are worse than in all [three runs of 2355ea1](gathered-requests.md#on-real-processes): `share2-equal-readers` held in each, and the stream of `share2-other-replica-idle` had at least 89 MiB/s.
 Both ran in the round with the least waiting for the host, and may be regressions. Neither was repeated or traced.
+
+## Commit 981ccc63
+
+Release builds ran the unchanged workloads on the same kind of machine, checked from `trace.csv` as above. No request failed. In each of three rounds, 0e91892 ran `main-job`, and then 981ccc63 ran `main-job`,
+`lab-burst --relay` and `lab-sustained`, each alone. Steal is the mean in cores during a run. The disks' counters were not recorded.
+
+| `main-job` | MiB/s (2,975) | p99, ms: `analysis` (15), `explorer` (15), `stations` (20) | Slowest, ms | Worst share | CPU s/GiB | Steal |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0e91892, 1 | **2,901** | **18.1**, **16.9**, 14.9 | 1,372 | 0.99 | | 0.7 |
+| 2 | **2,822** | **18.7**, **18.0**, 17.0 | 1,576 | 0.99 | | 0.9 |
+| 3 | **2,968** | **15.4**, 13.9, 14.3 | 1,141 | 0.99 | | 0.2 |
+| 981ccc63, 1 | **2,927** | **18.1**, **15.6**, 15.0 | 1,607 | 0.99 | 7.3 | 1.0 |
+| 2 | 3,016 | 14.7, 14.0, 13.4 | 1,470 | 0.99 | 7.3 | 0.1 |
+| 3 | 3,016 | 14.7, 14.1, 13.6 | 1,324 | 0.99 | 7.3 | 0.1 |
+
+The medians differ by 4%, but the baseline's runs had more steal. At similar steal the difference is 1 to 4%.
+
+| `lab-burst` | MiB/s (7,950) | p99, ms (5) | Readers' p99 (30) | Slowest, ms | CPU s/GiB | Relay: MiB/s, CPU s/GiB | Minutes for 40 TB, extrapolated | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | **4,912** | **6.1** | **34.7** | 135 | 5.40 | 10,153, 2.10 | **8.1** | 0.4 |
+| 2 | **5,047** | **5.3** | 24.9 | 124 | 5.35 | 10,224, 2.12 | **7.9** | 0.1 |
+| 3 | **5,263** | **5.2** | **34.2** | 157 | 5.23 | 9,783, 2.23 | **7.6** | 0.0 |
+| `--mounts 4` | **3,166** | **7.5** | 22.3 | 68 | 9.04 | | | 0.0 |
+| Server 0 killed at 10 s | 5,397 before; 3,874 from 13 s | 5.8 | 108 | 1,101 | | | | 0.0 |
+
+After the kill, three quarters of the drives give 96% of three quarters of the earlier rate, but only 43% of their own limit.
+
+| `lab-sustained` | MiB/s (1,500) | Small writer: MiB/s (2.9), p99 in ms (3) | Readers' p99 (30) | Slowest, ms | CPU s/GiB | Steal |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | **1,315** | 3.11, **14.4** | **34.3** | 974 | 15.2 | 0.2 |
+| 2 | **1,339** | 3.11, **11.3** | **33.9** | 913 | 14.7 | 0.1 |
+| 3 | **1,373** | 3.11, **10.1** | **32.3** | 936 | 13.9 | 0.0 |
+
+| One run each | MiB/s | Slowest, ms |
+| --- | --- | --- |
+| `lab-restart-segmented` | 2,108 (1,760) | 940 |
+| `lab-restart-interleaved` | 2,284 (1,760) | 628 |
+| `lab-two-failures` | 1,695 (800); 2,458 before the failures, 1,450 after | 1,622 (3,000) |
+| `restart-two-jobs`, with `erasure_code = "4+2"` and disks of 3 GiB, so that its files migrate | 651 and 669 (405); share 0.97 | 1,650 |
+| `log-lines` | 55.7 (50) | 742 |
+| `mixed-lifetimes` | 327 (325); readers' p99 12.1 ms (20) | 525 |
+
+### Fairness with 981ccc63
+
+To fit three runs of each, **three workloads ran at once**, on 7 cores each, beside [a fill of the namespace](metadata-scale.md#43-million-files) on the other 11. So did the last three rows above. `main-job-nearline` ran alone. Steal was at most 0.4.
+
+| Workload | MiB/s, or worst share | Slowest, ms (2,000) |
+| --- | --- | --- |
+| `blocking-writers` | Ranks 206.8, **204.95**, 206.7 (205); stream 74, 72, 72 (42) | 1,203, 1,519, 1,475 |
+| `blocking-collective` | Ranks **251, 246, 243** (293); stream 84, 83, 81 (42) | 1,177, 1,205, 1,525 |
+| `main-job-nearline` | Share 0.92, 0.93, 0.90 (0.8) | 1,558, 1,589, 1,546 |
+| `share2-equal-readers` | Wide 144, 141, 139 (28); narrow 44, 46, 46 (28) | 1,593, 1,953, 1,604 |
+| `share2-narrow-writer` | Stream 86, 68, 113 (16); narrow 28.2, 27.7, 28.4 (24) | **3,005**, 1,501, 1,501 |
+| `share2-other-replica-idle` | Stream 134, 123, **91** (120); narrow 27.9, 27.9, 27.7 (24) | 1,501, 1,501, 1,501 |
+| `share2-wide-overwriter` | Wide 34, 34, 37 (21); narrow 23.4, 24.0, 24.4 (21) | **2,229**, 1,774, 1,656 |
+| `share7-segmented-checkpoint` | Checkpoint 91, 92, 83 (73); narrow 29.1, 28.8, 28.0 (24) | 1,628, 1,628, 1,718 |
+| `share8-restart-reads` | Share 0.98, 0.97, 0.97 (0.8) | 1,538, 1,599, 1,577 |
+
+### Other programs
+
+These ran alone, except that the everyday work on hard disks and the faults shared the machine as above.
+
+| Program | Result |
+| --- | --- |
+| `unthrottled-latency`, medians in us | 4 KiB reads 52, 49, 57; 4 KiB writes 114, 104, 113; 64 KiB writes **157, 185, 181** (150) |
+| `fio`, 32 processes with 256 MiB each in requests of 1 MiB, on a new mount each time; 10 servers with sparse files on tmpfs | Writes **2,348, 2,453, 2,402** MiB/s; reads **4,051, 3,959, 3,688** (4,096) |
+| `shared_load CONFIG 4000 100 4`, 8 reference disks | 14.6 s, no stale read; another job's p99 was 27 ms |
+| `fairfs_inject_faults --fault-count 30`, seeds 1 and 2 | No violation in 226,166 operations. Longest stalls: storage 1.41 and 1.29 s, leader 1.51 and 1.41, etcd 0.90 and 1.25, whole cluster 1.41 and 1.63 |
+| `everyday_benchmark.py` | [The manual](../docs/performance.md#everyday-work) has the runs. Locally, xarray's opens took 1.55 s and `ncra` 1.98. `--mounts 16` created 3,853 empty files a second |
+| `mpi_benchmark.py --flash` | **Not measured.** We passed it a malformed option, and the build for a second attempt exceeded its timeout |
+
+Three results are clearly worse than earlier ones, and none was traced:
+
+- The everyday work with flash, above all write-behind, with 49 and 52 MiB/s against [136](earlier-measurements.md#everyday-work-with-release-030-and-with-the-first-flash-pools). That was at real-time priority, with half the sizes, on another machine.
+- One mount's rates, against [over 4,000 and 7,500 MiB/s](io-threads.md#the-mount), also on another machine.
+- In `compare_policies.py`, on a machine with a load of 24 to 42, the narrow job without load-aware placement got 18 MiB/s in the burst, against [48](earlier-measurements.md#policies-with-commit-967da5f). With the defaults it still gets 60.
+  The ordering keys no longer lowered the p99.

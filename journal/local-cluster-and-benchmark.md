@@ -21,6 +21,12 @@ all, the benchmark with its clients used 4.1 cores, the storage servers 16.6, an
 That run took 45 s in all for 12 s of measurement, with 13 minutes of system time, and wrote 73 GiB of disk pages
 before timing. The demo therefore stops at 32 servers: 27 s in all for 15 s of measurement (one run).
 
+## Sparse files and the disk model
+`cluster up` creates sparse disk files, so that four disks of 32 GiB fit on any machine. A cluster file allocates them unless it says
+`sparse = true`: the store counts a file's whole size as capacity, so its writes would fail on a full host.
+The disk model delays I/O, so that the scheduler can be measured on memory against a known limit. It is off unless a workload,
+`--disk-model` or `model` asks for it. Neither default was chosen by a measurement.
+
 ## Mistakes
 - `host = "oss1:7100"` was accepted, because the colon made it look like an IPv6 address.
 - The logs of a run were silently not kept: `std::filesystem::copy` skips a directory's entries if it is given any

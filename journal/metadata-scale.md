@@ -1,6 +1,6 @@
 # The metadata leader on thousands of disks
 
-All figures are single runs on a 32-core machine with a load average of 60 to 120, at real-time priority, so they are indications. Three real metadata servers and etcd
+Unless stated, figures are single runs on a 32-core machine with a load average of 60 to 120, at real-time priority, so they are indications. Three real metadata servers and etcd
 members ran on tmpfs without authentication. `metadata_benchmark --disks-per-server 24 --requests 512 --phases groups allocate shared silence` makes the loads.
 Its 64 simulated storage servers share one copy of the map, report neither groups nor load, and never finish a repair. [Opens for reading](unlogged-opens.md) have their own page.
 
@@ -96,6 +96,31 @@ and replaces its database by a rename that a restart completes. Backups still us
 | --- | --- | --- |
 | Until the follower is current | 14.0 s, after the load had ended at 12 s | 0.5 s |
 
-## Not done
+## 43 million files
 
-The rates were not measured with 50 million files stored, and nothing is extrapolated to a billion.
+Commit 981ccc63 ran `metadata_benchmark --keep --disks-per-server 90 --files 2500000 --seconds 8 --phases stdin` on tmpfs, with 5,760 simulated disks and, from 5 million files on, all groups.
+It had 11 cores of an AMD EPYC machine, whose other cores ran workloads. **The time ended at 43 million files, short of 50.** They are empty, have no layout, and lie in 64 directories, so real files take more space.
+
+Each 2.5 million files were created at 56, 51, 55, 46, 50, 51, 53, 63, 73, 58, 52, 53, 59, 72, 63, 56 and 56 thousand a second, so the rate does not fall. The servers restarted at 25 million.
+
+| Files | 5 million | 25 million | 43 million | Target |
+| --- | --- | --- | --- | --- |
+| A server's tables, MiB | 292 to 588 | 1,532 to 1,603 | 2,595 to 2,785 | |
+| Anonymous memory of the largest server; of the others, MiB | 431; 249, 263 | 609; 315, 404 | 704; 415, 416 | |
+| Create, allocate and close of 128,000 files, a second | 17,136 | | 20,301, 19,149, 18,183 | 15,000 |
+| `stat` of random files; of 10,000, a second | 90,606; 170,459 | | 81,445; 206,265 | |
+| Slowest open with a silent server | | | 24 ms | 50 |
+| 4,000 clients open 1,000 files; another job's p99 | | | **31.9 s**; **49 ms** | 30; 20 |
+| A wiped follower, beside 8,630 creates a second for 8 s | | | 8.8 s | |
+
+That is 65 bytes on disk and about 8 of memory for each further file. Linearly, a billion such files take 60 GiB and 8 GiB, and a wiped follower 3.5 minutes.
+Whether the log is kept that long under full load was not tested. The whole database was in memory, so the lookups say nothing about one that exceeds the page cache.
+
+An earlier fill, of dcd51d5f with 192 disks, had its tables on a disk, on a machine with a load of 60 to 300. It reached 16.4 million files, with 72 to 81 bytes each. Its rate followed the load, at 8,000 to 30,000 a second over 3 million files.
+At real-time priority it then allocated 23,338 files a second, and a wiped follower caught up in 5.8 s beside 23,950 creates a second.
+`--keep` assumes that no name is missing, so `mknod` and `stat` abort in a namespace whose fill was killed, as this one was.
+
+## The index of a disk
+
+`store_benchmark index --disk-size 20TB --object-size 5427KiB` loads a synthetic index of 3.06 million objects, or 17 TB, with the calculated mean size of 5.3 MiB. It takes **855 MiB**, which misses the target of 0.5 GiB.
+Disks of 2 and 4 TB take 87 and 172 MiB. These are replicated objects; [chunks](chunk-store.md) were only calculated.

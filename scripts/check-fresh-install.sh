@@ -46,14 +46,15 @@ run_in_root() {
       chroot "$0" bash -euxo pipefail /step.sh' "$root" < /dev/null
 }
 
-# Runs the script on standard input in a clone of HEAD.
+# Runs the script on standard input in a clone of HEAD. A test searches the packages for the path of the clone,
+# so that must not be a part of an installed path such as /etc/fairfs.
 run_in_clone() {
   cat - /dev/fd/3 3<&0 <<'END' | run_in_root source
 apt-get update -qq
 apt-get install -y -qq --no-install-recommends git ${CCACHE_DIR:+ccache}
-export CCACHE_BASEDIR=/fairfs CCACHE_NOHASHDIR=1 CMAKE_CXX_COMPILER_LAUNCHER=${CCACHE_DIR:+ccache}
-[[ -d /fairfs ]] || git clone --quiet file:///repository.git /fairfs
-cd /fairfs
+export CCACHE_BASEDIR=/checkout CCACHE_NOHASHDIR=1 CMAKE_CXX_COMPILER_LAUNCHER=${CCACHE_DIR:+ccache}
+[[ -d /checkout ]] || git clone --quiet file:///repository.git /checkout
+cd /checkout
 git fetch --quiet origin HEAD
 git reset --quiet --hard FETCH_HEAD
 END
@@ -78,7 +79,7 @@ python3 -m pip install --no-build-isolation --no-index --target /tmp/site \
   'git+file:///repository.git#subdirectory=python'
 build/bin/fairfs cluster up --dir /tmp/cluster
 cd /
-PYTHONPATH=/tmp/site FAIRFS_LIBRARY=/fairfs/build/lib/libfairfs.so FAIRFS_CONFIG=/tmp/cluster/cluster.toml \
+PYTHONPATH=/tmp/site FAIRFS_LIBRARY=/checkout/build/lib/libfairfs.so FAIRFS_CONFIG=/tmp/cluster/cluster.toml \
   python3 -c 'import fairfs
 with fairfs.Client() as client, client.open("/greeting", "w+") as file:
     file.write_at(0, b"hello")

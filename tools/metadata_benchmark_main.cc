@@ -1,5 +1,5 @@
 // Measures three metadata servers and three etcd members, which it starts on loopback. The storage servers
-// are simulated. docs/metadata.md describes the phases.
+// are simulated.
 #include <CLI/CLI.hpp>
 #include <atomic>
 #include <fstream>

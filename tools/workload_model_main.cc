@@ -236,7 +236,7 @@ void InjectFault(ModelCluster& cluster, const FaultSpec& fault, ServerId server)
 void ScheduleFaults(Executor& executor, ModelCluster& cluster, const Workload& workload) {
   for (const FaultSpec& fault : workload.faults) {
     for (uint32_t server = 0; server < workload.server_count; ++server) {
-      if (fault.server.value_or(server) != server) continue;
+      if (fault.targets_leader || fault.server.value_or(server) != server) continue;
       executor.ScheduleAfter(fault.time,
                              [&cluster, fault, server] { InjectFault(cluster, fault, {server}); });
     }

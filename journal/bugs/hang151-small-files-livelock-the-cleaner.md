@@ -10,7 +10,7 @@
   - The free space allows for frames, steps and the previous pass. The store's own limit does not.
   - A changed small page no longer counts for more than a clean one.
   - A stall lasts until the log has advanced by a quarter of a batch or an append does not fit.
-- **Tests.** `SmallObjectTest`. By hand, 0.3.0 filled three disks of 128 MiB with files of 100 bytes or 4 KiB until it stalled. This release removed
+- **Tests.** `SmallObjectTest`. In a one-off run, 0.3.0 filled three disks of 128 MiB with files of 100 bytes or 4 KiB until it stalled. This release removed
   them and filled the disks again; the slowest write before `ENOSPC` took 0.36 s and 0.18 s.
 - **Cost.** A disk of 64 MiB holds 20% fewer objects of 100 bytes and 10% fewer of 4 KiB. After a crash, a small disk with very many objects can
   have to read more pages: up to a quarter of them with the default 128 zones. The limit on 20 TB with 2 million objects is still 1,024.

@@ -6,6 +6,7 @@
   them in order of arrival and not of age, and completes them at about half its rate for 0.5 s.
 - **Failed attempts.** Over eight seeds, the slowest write took 4.1 s. Ordering the client's queue by the operation's start time gave 3.6 s. Also delaying the younger writes
   after a failover, by up to 0.5 or 1 s, gave 4.0 and 3.3 s. None reached 3 s, so all were dropped.
+- **Since then.** In a [repetition](../separate-machines.md#peak-load-and-partitions), partitions stalled writes for 2.6 to 3.1 s. Stalls of 8 s remain on 64 machines, also without a fault.
 - **Test.** `OpenBugTest.Hang17PartitionOfOneServerStallsWritesAtPeakLoad`, which is expected to fail.
 
 The table gives the slowest write in virtual time. One job has 31 processes for each disk of 24 MiB/s, and one server is silently partitioned for 5 s.

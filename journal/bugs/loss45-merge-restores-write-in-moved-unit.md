@@ -12,4 +12,4 @@
 - **Failed idea.** Refusing seals during a repair would stop moves off full disks for its whole duration.
 - **Regression.** The first version also gave an unknown outcome after a truncation alone; 3 of 2,000 simulator seeds showed it. The client now acknowledges the stored write unless a move has
   sealed its group: `RestartTest.RetryAfterAMergeIsAcknowledgedIfATruncationRemovedItsSegment`.
-- **The checker** did not know that unknown outcome until seed 40 of `--move-pressure` met it, after four power losses of the cluster. It now accepts that one error if a truncation of the file overlaps the write. It does not check that a merge happened.
+- **The checker** did not know that unknown outcome until seed 40 of `--move-pressure` met it, after four power losses of the cluster. See [OTHER480](other480-retry-after-merge.md).

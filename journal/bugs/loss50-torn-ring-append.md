@@ -20,6 +20,8 @@
   on a heavily loaded machine, 1 MiB took 11 ms in place of 9, and 4 MiB 42 ms in place of 16 (one run). If its node dies, appenders wait for its session.
 - **Second fix.** The append lock is now [a lease of 2 s](../appends.md), so the write waits for it as long as a leader answers, and it reserves its range. After a pause or an expiry it completes.
   If its node dies, the file grows to the write's end, as it would if the last piece alone had landed. Tests: `PossibleAppendThatLosesItsLockOrSessionIsCompleted` and the two that follow it.
-- **Open, as a clear error.** A write that reaches no leader continues without the lock. If another node appends before it ends, it overwrites nothing but fails with `EIO` after its first stripe unit
+- **Third fix.** A node that was cut off from a working leader also continued without the lock, so one fault sufficed. A write of several units now does so only if the storage servers confirm that
+  the cluster has no leader, and otherwise waits. `PossibleAppendWaitsForALeaderThatOtherClientsReach` failed before. The first such write of an outage waits about 1 s longer.
+- **Open, as a clear error.** A write that starts while the cluster has no leader continues without the lock. If it stalls until a leader returns and another node appends, it overwrites nothing but fails with `EIO` after its first stripe unit
   (`KnownIssuePossibleAppendWithoutALeaderIsTorn`). The mount cannot tell it from a positional write, which must not wait for a leader. Its stripe units are on different servers, and only the leader could
   keep an append from starting between them. Writing the last unit first would stop that, but leave a fragment whenever the first is refused.

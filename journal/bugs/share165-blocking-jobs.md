@@ -1,4 +1,4 @@
-# SHARE165 to SHARE167: shares that suspensions do not reach (open)
+# SHARE165, SHARE166 and SHARE167: shares that suspensions do not reach (open)
 
 [Blocking jobs](../blocking-jobs.md) has the design. The figures are from virtual time, and the tests are `BlockingJobTest.Share16*`, which are expected to fail.
 

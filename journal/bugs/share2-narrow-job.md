@@ -38,5 +38,5 @@ The tests are `WaitTest.StreamingReader*`, `WaitTest.WideOverwriter*` and `Fairn
 
 ## What remains open
 
-The slowest request of three workloads still took 2.13 to 2.27 s. In 13 of 160 random mixes, a job with under 1 s of its share in flight waited over 2 s from end to end.
-The worst is seed 810116 on nearline disks, at 10.2 s. Its cause has not been traced, and `OpenBugTest.Share2*` is expected to fail on it.
+After [the changes to the client's window](../client-window.md), a job with under 1 s of its share in flight waits over 2 s from end to end in 8 of 300 random mixes. That entry lists the known causes.
+`OpenBugTest.Share2*` is expected to fail on seed 810116. On real processes, the stream of `share2-other-replica-idle` gets 90 MiB/s, against its minimum of 120.

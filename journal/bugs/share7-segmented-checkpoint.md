@@ -15,3 +15,7 @@
 With [an overdraft](../gathered-requests.md) the slowest write takes 1.6 s (`WaitTest.SegmentedCheckpoint*`). A rank still needs 16 such writes to finish its unit, and a file
 is complete only with its slowest rank, so the checkpoint gets about half of its 91 MiB/s. The expected failure now shows that writes still wait at those disks after 5 s.
 Moving the rest of a unit was not built: a unit on two groups would not be written atomically.
+
+## The gaps caused most of the lost rate
+
+The failed attempt above judged only the slowest write. With [the gap after a begun unit movable](../client-window.md#gaps-between-begun-units), the checkpoint gets 80 MiB/s on real processes. The slow writes to begun units remain.

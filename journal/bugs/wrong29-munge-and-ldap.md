@@ -25,8 +25,16 @@ The test is `test_connection_regains_groups_after_outage`. The further lookups w
 and `GroupVerifier` repeats the lookup. It trusts `getgrouplist` only if `getgrgid_r` gives no error for those groups before and after it. A `chmod` or new ACL that would drop the set-gid bit for such a group waits too. Other denials do not wait.
 The tests are in `test_group_outage.py`. The cost is one retry for a user who has left the group, and a wait until the timeout while the lookup of the group fails.
 
-**Still open.** glibc can hide the outage. `internal_getgrouplist` (grp/initgroups.c) returns only a count, and `getgrgid_r` (nss/getXXbyYY_r.c) returns the status of the last
-service that it has asked. After an unavailable service, a later one's `NSS_STATUS_NOTFOUND` is the same answer as for a group that does not exist
-(`test_outage_of_earlier_service_denies_no_access`, expected to fail). Until the lookup succeeds, a file that is created with the set-gid bit for such a group also loses it, and the group's quota is not listed.
+**An outage that glibc hides.** `internal_getgrouplist` (grp/initgroups.c) returns only a count, and `getgrgid_r` (nss/getXXbyYY_r.c) returns the status of the last
+service that it has asked. So `VerifyGroups` also loads the module of each service in `nsswitch.conf`, and asks it directly. A new file, a `chown` and the list of quotas
+now wait for the lookup too, where they dropped the set-gid bit or the group's quota. The four cases of `test_outage_of_earlier_service_gives_no_answer` failed before.
+
+**Regression.** At first, any service that was down or not installed counted as an outage. Debian's `libnss_sss` 2.8.2 reports `NSS_STATUS_UNAVAIL` without its daemon, so with `files sss`,
+a former member of a local group waited until the timeout in place of `EACCES`. Now a missing module has no groups, and the services are asked only for a group that `getgrgid_r` does not find.
+The three cases of `test_service_that_never_runs_delays_no_denial` failed before. `libnss_systemd` 252 reports `NSS_STATUS_NOTFOUND` without systemd, and was not affected.
+
+**Limits.** A service that never runs cannot be told from one that is down. So a request that only a group unknown to the leader's host would permit still ends at its timeout, and the leader logs the service.
+And if a service adds members to a local group, its outage gives them `EACCES`, unless it comes first and has `[UNAVAIL=return]`.
+A lookup that confirms all claimed groups is used whatever the services answer.
 
 **Failed attempts.** None.

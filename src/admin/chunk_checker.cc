@@ -170,13 +170,20 @@ class ChunkChecker {
       if (replies[index]) {
         const MemberId id{chunk.set, chunk.member_index};
         rebuilt_counts_[id] = std::max(rebuilt_counts_[id], ++verified_counts[id]);
-      } else if (replies[index].error().code != ErrorCode::kNotFound) {
+      } else if (replies[index].error().code != ErrorCode::kNotFound && !IsDeleted(chunk.base)) {
         report_.problems.push_back(fmt::format("{} on disk {} is damaged and was not repaired: {}",
                                                FormatChunkId(chunk), requests[index].disk,
                                                replies[index].error().message));
       }
     }
     for (const auto& [id, count] : rebuilt_counts_) report_.repaired_count += count;
+  }
+
+  // A disk does not repair the chunks of a deleted base, and may keep them until its next audit.
+  bool IsDeleted(BaseId base) {
+    const Result<GetBaseLivenessReply> reply =
+        client_.SendToLeader(GetBaseLivenessRequest{map_.GetIdentity(), {base}});
+    return reply && reply->states == std::vector{BaseLiveness::kDeleted};
   }
 
   void AddDiskProblem(DiskId disk, const Error& error) {

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kConnectTimeout = 15s;
 constexpr Duration kInspectionTimeout = 30s;
+constexpr Duration kMapRefreshInterval = 1s;
 constexpr Duration kRepairTimeout = 10min;
 constexpr Duration kRetryTimeout = 30s;  // Longer than the leader takes to mark a dead server as down.
 
@@ -82,8 +83,20 @@ Result<void> DamageFinder::FindLostChunks(const std::vector<MemberId>& members) 
   return {};
 }
 
+// Chunks also vanish when their base is replaced, or when they move, so newer metadata must confirm a loss.
 Result<bool> DamageFinder::IsDamaged(FileId file) {
   if (files_with_damaged_objects_.contains(file)) return true;
+  if (Result<bool> is_damaged = HasDamagedSegment(file); !is_damaged || !*is_damaged) return is_damaged;
+  if (const TimePoint now = std::chrono::steady_clock::now(); now - map_time_ >= kMapRefreshInterval) {
+    Result<ClusterStatus> status = client_.CallLeader(GetClusterStatusRequest{}, kConnectTimeout);
+    FAIRFS_RETURN_IF_ERROR(status);
+    map_ = std::move(status->map);
+    map_time_ = now;
+  }
+  return HasDamagedSegment(file);
+}
+
+Result<bool> DamageFinder::HasDamagedSegment(FileId file) {
   for (InspectFileRequest request{.file = file};;) {
     const Result<InspectFileReply> reply = client_.CallLeader(request);
     if (!reply && reply.error().code == ErrorCode::kStaleHandle) return false;
@@ -120,8 +133,11 @@ bool DamageFinder::HasUndecodableStripe(const BaseRecord& base) {
   for (const auto& [id, length] : BaseMap(base).ListChunks()) {
     const CodeSet* set = FindCodeSet(map_, id.set);
     if (set == nullptr) return true;
-    // `lost_bases_` covers the other sets.
-    if (CountUnavailableMembers(map_, *set) > base.code.parity_count) doubtful_chunks[id.set].push_back(id);
+    // `lost_bases_` has only the stripes of which a chunk remains, so it covers the sets that kept their
+    // members.
+    if (CountUnavailableMembers(map_, *set) > base.code.parity_count ||
+        set->membership_version > base.sets.table_version)
+      doubtful_chunks[id.set].push_back(id);
   }
   for (const auto& [set, chunks] : doubtful_chunks) {
     std::vector<std::pair<Address, ListChunksRequest>> calls;

@@ -23,11 +23,13 @@ class DamageFinder {
   Result<void> InspectGroups();
   Result<void> FindDamagedObjects(const GroupInfo& group);
   Result<void> FindLostChunks(const std::vector<MemberId>& members);
+  Result<bool> HasDamagedSegment(FileId file);
   bool UsesUnavailableGroup(const SegmentLayout& layout, ByteRange range) const;
   bool HasUndecodableStripe(const BaseRecord& base);
 
   AdminClient& client_;
-  const ClusterMap map_;
+  ClusterMap map_;
+  TimePoint map_time_;
   std::set<GroupId> unavailable_groups_;
   std::set<FileId> files_with_damaged_objects_;
   std::set<BaseId> lost_bases_;

@@ -20,6 +20,7 @@ constexpr size_t kMaxSampleDetailCount = 8;
 constexpr size_t kMaxEventDetailCount = 24;
 constexpr size_t kMaxTableJobCount = 1000;
 constexpr size_t kMaxChartJobCount = 64;
+constexpr size_t kMaxTableDiskCount = 200;
 
 Json EscapeTexts(const std::vector<std::string>& texts) {
   Json escaped = Json::array();
@@ -49,6 +50,46 @@ void AddNewProblems(std::vector<std::string> problems, std::vector<std::string>&
 
 // Shortens the JSON text of a chart's value.
 double RoundValue(double value) { return std::round(value * 1e5) / 1e5; }
+
+bool IsBackground(const JobInterval& job) { return job.name.starts_with("system."); }
+
+// Returns the delivered and the entitled cost of the jobs that are not background work.
+std::pair<double, double> SumApplicationCosts(const Interval& interval) {
+  std::pair<double, double> costs;
+  for (const auto& [id, job] : interval.jobs) {
+    if (IsBackground(job)) continue;
+    costs.first += job.delivered_cost;
+    costs.second += job.entitled_cost;
+  }
+  return costs;
+}
+
+Json EscapeFields(Json rows) {
+  for (Json& row : rows) {
+    for (Json& field : row) {
+      if (field.is_string()) field = EscapeText(field.get<std::string>());
+    }
+  }
+  return rows;
+}
+
+// Lists the disks that need attention first, and then the busiest.
+Json DescribeDisks(const Json& health) {
+  std::vector<std::pair<std::tuple<bool, bool, bool, bool, double>, const Json*>> ranked_disks;
+  if (health.contains("disks")) {
+    for (const Json& disk : health["disks"]) {
+      if (disk["mode"] == "removed") continue;
+      ranked_disks.push_back({{disk["is_up"] == false, disk["is_slow"], disk["read_error_count"] > 0,
+                               disk["mode"] != "active", disk["utilization"]},
+                              &disk});
+    }
+  }
+  std::ranges::stable_sort(ranked_disks, std::greater(), [](const auto& entry) { return entry.first; });
+  Json rows = Json::array();
+  for (size_t index = 0; index < std::min(ranked_disks.size(), kMaxTableDiskCount); ++index)
+    rows.push_back(*ranked_disks[index].second);
+  return {{"disk_count", ranked_disks.size()}, {"rows", EscapeFields(std::move(rows))}};
+}
 
 }  // namespace
 
@@ -154,20 +195,29 @@ Json History::DescribeTable(const Interval& interval) const {
 
 Json History::DescribeSeries(const Interval& total) const {
   constexpr std::array kFields = {"delivered_share", "entitled_share", "bytes_per_s", "p99_ms"};
-  std::vector<const Interval*> intervals;
+  std::vector<std::pair<const Interval*, std::pair<double, double>>> intervals;
   Json times = Json::array();
   for (const Interval& interval : intervals_) {
     const double middle_time = interval.end_time - interval.duration_s / 2;
     if (interval.duration_s <= 0 || middle_time < total.GetStartTime()) continue;
-    intervals.push_back(&interval);
+    intervals.emplace_back(&interval, SumApplicationCosts(interval));
     times.push_back(middle_time);
   }
   Json jobs = Json::array();
   for (const JobId id : SelectJobs(total, kMaxChartJobCount)) {
-    Json series = {{"name", DescribeJob(total, id)["name"]}, {"color_index", GetColorIndex(id)}};
+    const bool is_background = IsBackground(total.jobs.at(id));
+    Json series = {{"name", DescribeJob(total, id)["name"]},
+                   {"color_index", GetColorIndex(id)},
+                   {"is_background", is_background}};
     for (const char* field : kFields) series[field] = Json::array();
-    for (const Interval* interval : intervals) {
-      const Json job = interval->jobs.contains(id) ? DescribeJob(*interval, id) : Json();
+    for (const auto& [interval, costs] : intervals) {
+      Json job = interval->jobs.contains(id) ? DescribeJob(*interval, id) : Json();
+      // Background work fills the disks' spare time, which would shrink every share of all service.
+      if (!job.is_null() && !is_background) {
+        const JobInterval& sums = interval->jobs.at(id);
+        job["delivered_share"] = costs.first > 0 ? sums.delivered_cost / costs.first : 0;
+        job["entitled_share"] = costs.second > 0 ? sums.entitled_cost / costs.second : 0;
+      }
       for (const char* field : kFields) series[field].push_back(job.is_null() ? 0 : RoundValue(job[field]));
     }
     jobs.push_back(std::move(series));
@@ -194,7 +244,9 @@ Json History::DescribePage(Duration window) const {
           {"health", health_["health"]},
           {"problems", EscapeTexts(health_["problems"].get<std::vector<std::string>>())},
           {"usage", health_.value("usage", Json())},
-          {"pools", health_.value("pools", Json())},
+          {"pools", EscapeFields(health_.value("pools", Json::array()))},
+          {"metadata_servers", EscapeFields(health_.value("metadata_servers", Json::array()))},
+          {"disks", DescribeDisks(health_)},
           {"start_time", total.GetStartTime()},
           {"end_time", total.end_time},
           {"stale_age_s", ConvertToSeconds(kStaleSampleAge)},

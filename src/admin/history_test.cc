@@ -47,6 +47,38 @@ class HistoryTest : public testing::Test {
   History history_{24h};
 };
 
+TEST(HistoryPageTest, SharesInTheChartExcludeBackgroundJobs) {
+  Interval interval{.end_time = kStartTime, .duration_s = 1, .total_cost = 100};
+  for (const auto& [name, bytes] : {std::pair("system.migrate", 96), {"ocean", 3}, {"analysis", 1}})
+    interval.jobs[MakeJobId(name)] = MakeJob(name, bytes, 1ms);
+  History history(1h);
+  history.AddSample(MakeHealth("healthy"), interval);
+  const Json page = history.DescribePage(1min);
+  EXPECT_EQ(FindJob(page["series"], "system.migrate")["is_background"], true);
+  EXPECT_EQ(FindJob(page["series"], "ocean")["delivered_share"][0], 0.75);
+  EXPECT_EQ(FindJob(page["total"], "ocean")["delivered_share"], 0.03);
+}
+
+TEST(HistoryPageTest, FaultyDisksAreListedHoweverManyDisksThereAre) {
+  Json health = MakeHealth("degraded");
+  for (int id = 0; id < 6000; ++id) {
+    health["disks"].push_back({{"id", id},
+                               {"path", "/dev/\x1b"},
+                               {"mode", id == 0 ? "removed" : "active"},
+                               {"is_up", id != 0 && id != 5000},
+                               {"is_slow", id == 4000},
+                               {"read_error_count", id == 7 ? Json() : Json(id == 3000 ? 1 : 0)},
+                               {"utilization", id == 2000 ? 0.9 : 0.1}});
+  }
+  History history(1h);
+  history.AddSample(health, {.end_time = kStartTime, .duration_s = 1});
+  const Json disks = history.DescribePage(1min)["disks"];
+  EXPECT_EQ(disks["disk_count"], 5999);
+  ASSERT_EQ(disks["rows"].size(), 200);
+  for (int index = 0; index < 4; ++index) EXPECT_EQ(disks["rows"][index]["id"], 5000 - 1000 * index);
+  EXPECT_EQ(disks["rows"][0]["path"], "/dev/\\x1b");
+}
+
 TEST_F(HistoryTest, MeansIncludeAnOutageAndSharesAddUp) {
   AddSamples(20, {MakeJob("first", 300, 1ms)});
   AddSamples(20, {}, "unavailable");

@@ -5,15 +5,34 @@
 #include <thread>
 
 #include "bench/disk_files.h"
+#include "cluster/admin_client.h"
 #include "common/thread_pool.h"
 #include "disk/controlled_device.h"
 
 namespace fairfs {
 namespace {
 
+Result<std::vector<DaemonId>> ListTargets(const LocalCluster& cluster, const FaultSpec& fault) {
+  if (fault.server) return std::vector<DaemonId>{{DaemonKind::kStorage, *fault.server}};
+  if (!fault.targets_leader) return cluster.ListDaemons();
+  // These concern a former leader, and do nothing to a server that is running.
+  if (fault.action == FaultAction::kRestart || fault.action == FaultAction::kResume)
+    return cluster.ListDaemons(DaemonKind::kMetadata);
+  const auto client = AdminClient::Connect(cluster.GetConfigPath());
+  FAIRFS_RETURN_IF_ERROR(client);
+  const Result<ClusterStatus> status = (*client)->CallLeader(GetClusterStatusRequest{});
+  FAIRFS_RETURN_IF_ERROR(status);
+  std::vector<DaemonId> leaders;
+  for (uint32_t index = 0; index < status->metadata_servers.size(); ++index) {
+    if (status->metadata_servers[index].is_leader) leaders.push_back({DaemonKind::kMetadata, index});
+  }
+  return leaders;
+}
+
 Result<void> InjectFault(const LocalCluster& cluster, const FaultSpec& fault) {
-  const std::vector<DaemonId> daemons =
-      fault.server ? std::vector<DaemonId>{{DaemonKind::kStorage, *fault.server}} : cluster.ListDaemons();
+  const Result<std::vector<DaemonId>> targets = ListTargets(cluster, fault);
+  FAIRFS_RETURN_IF_ERROR(targets);
+  const std::vector<DaemonId>& daemons = *targets;
   std::vector<DiskConfig> disks;
   for (const DaemonId daemon : daemons) {
     if (daemon.kind != DaemonKind::kStorage) continue;
@@ -48,6 +67,7 @@ Result<void> InjectFault(const LocalCluster& cluster, const FaultSpec& fault) {
 }  // namespace
 
 std::string DescribeFault(const FaultSpec& fault) {
+  if (fault.targets_leader) return fmt::format("{} of the metadata leader", GetActionName(fault.action));
   return fmt::format("{} of {}", GetActionName(fault.action),
                      fault.server ? fmt::format("server {}", *fault.server) : "all servers");
 }
@@ -70,6 +90,7 @@ std::string FindUnexpectedExit(const LocalCluster& cluster, std::span<const Faul
     bool is_stopped = false;
     for (const FaultSpec& fault : faults) {
       if (fault.server && (daemon.kind != DaemonKind::kStorage || daemon.index != *fault.server)) continue;
+      if (fault.targets_leader && daemon.kind != DaemonKind::kMetadata) continue;
       if (fault.action == FaultAction::kRestart) is_stopped = false;
       is_stopped |= fault.action == FaultAction::kKill || fault.action == FaultAction::kPowerLoss ||
                     fault.action == FaultAction::kWipe;

@@ -175,7 +175,15 @@ FaultSpec ReadFault(const TomlTable& table, const Workload& workload) {
   if (table.HoldsString("server")) {
     std::string server;
     table.ReadString("server", server);
-    if (absl::AsciiStrToLower(server) != "all") table.Reject("server", "expected an index or \"all\"");
+    absl::AsciiStrToLower(&server);
+    fault.targets_leader = server == "leader";
+    if (server != "all" && !fault.targets_leader)
+      table.Reject("server", R"(expected an index, "all" or "leader")");
+    if (fault.targets_leader &&
+        (fault.action == FaultAction::kPowerLoss || fault.action == FaultAction::kWipe ||
+         fault.action == FaultAction::kSlowDisk)) {
+      table.Reject("action", "the leader takes only kill, restart, pause and resume");
+    }
   } else {
     table.ReadInteger("server", fault.server.emplace(0), 0, int64_t{workload.server_count} - 1);
   }

@@ -74,7 +74,8 @@ enum class FaultAction : uint8_t { kKill, kPowerLoss, kWipe, kPause, kResume, kR
 struct FaultSpec {
   Duration time{};
   FaultAction action = FaultAction::kKill;
-  std::optional<uint32_t> server;  // Absent: all.
+  std::optional<uint32_t> server;  // Absent: all, or the metadata leader.
+  bool targets_leader = false;
   double factor = 1;
 };
 

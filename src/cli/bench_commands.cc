@@ -229,6 +229,9 @@ void RegisterCommands(Command root) {
       .AddOption("--cluster", arguments->cluster_path, cluster_help)
       .AddOption("--disk-dir", arguments->disk_directory,
                  "The directory for disk files (default /dev/shm if modelled)")
+      // Both are off because they need more than the default run. Use --mounts, which needs FUSE and a thread
+      // for each request, to include the kernel's cost (journal/burst-profile.md). Use --relay, which adds a
+      // second run, to tell the cost of TCP from that of fairfs (journal/io-threads.md).
       .AddOption("--mounts", arguments->mount_count, "Run the jobs with system calls on this many new mounts")
       .AddOption("--relay", arguments->runs_relay,
                  "Afterwards pass the first job's messages through a plain TCP relay")

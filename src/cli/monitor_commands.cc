@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "admin/load_sources.h"
 #include "admin/monitor.h"
 #include "cli/commands.h"
 #include "common/escape_text.h"
@@ -15,6 +16,7 @@ constexpr size_t kMinVisibleJobCount = 4;
 
 struct MonitorArguments {
   bool is_json = false;
+  bool shows_sources = false;
   std::optional<uint32_t> sample_count;
   double interval_s = 1;
   std::string listen_address = "127.0.0.1:9464";
@@ -36,14 +38,35 @@ std::string DescribeShortfall(const Json& job) {
   return cause.empty() ? "" : "below its entitlement";
 }
 
-void PrintJobs(const JobSample& sample, bool is_live) {
+// Returns the tables of LoadSources::DescribeSources.
+std::string FormatSources(const Json& sources) {
+  constexpr std::string_view kRow = "{:>20} {:>8} {:>7} {:<12} {}\n";
+  std::string text;
+  for (const auto& [key, id_title, name_title] :
+       {std::tuple("clients", "CLIENT", "PROCESS"), std::tuple("files", "INODE", "PATH")}) {
+    text += "\n" + fmt::format(kRow, id_title, "MiB/s", "REQ/s", "JOB", name_title);
+    for (const Json& source : sources[key]) {
+      const std::string name = source["name"];
+      text += fmt::format(kRow, source["id"].is_null() ? "-" : source["id"].dump(),
+                          fmt::format("{:.1f}", source["bytes_per_s"].get<double>() / kMiB),
+                          std::llround(source["requests_per_s"].get<double>()),
+                          source["job"].get<std::string>(), name.empty() ? "-" : name);
+    }
+  }
+  if (sources["silent_shard_count"] != 0)
+    text += fmt::format("{} shards did not answer.\n", sources["silent_shard_count"].dump());
+  return text;
+}
+
+void PrintJobs(const JobSample& sample, bool is_live, const std::string& footer) {
   const Json& health = sample.health;
   fmt::print("cluster {}: {}\n", EscapeText(health["cluster"].get<std::string>()),
              health["health"].get<std::string>());
   for (const Json& problem : health["problems"])
     fmt::print("  - {}\n", EscapeText(problem.get<std::string>()));
-  const Json jobs =
-      DescribeJobs(sample.interval, is_live ? CountVisibleJobs(health["problems"].size() + 4) : SIZE_MAX);
+  const Json jobs = DescribeJobs(sample.interval, is_live ? CountVisibleJobs(health["problems"].size() + 4 +
+                                                                             std::ranges::count(footer, '\n'))
+                                                          : SIZE_MAX);
   size_t name_width = 12;
   for (const Json& job : jobs) name_width = std::max(name_width, job["name"].get<std::string>().size());
   constexpr std::string_view kRow =
@@ -68,6 +91,7 @@ void PrintJobs(const JobSample& sample, bool is_live) {
     fmt::print("The slowest and busiest {} of {} jobs; `fairfs top | less` lists all.\n", jobs.size(),
                sample.interval.jobs.size());
   }
+  fmt::print("{}", footer);
 }
 
 Result<void> ShowJobs(AdminClient& client, const MonitorArguments& arguments) {
@@ -76,17 +100,26 @@ Result<void> ShowJobs(AdminClient& client, const MonitorArguments& arguments) {
   }
   const bool is_live = isatty(STDOUT_FILENO) != 0 && !arguments.is_json;
   Sampler sampler(client);
+  LoadSources load_sources(client);
   sampler.TakeJobSample();
   for (uint32_t index = 0; index < arguments.sample_count.value_or(is_live ? UINT32_MAX : 1); ++index) {
-    std::this_thread::sleep_for(ConvertFromSeconds(arguments.interval_s));
+    const Duration interval = ConvertFromSeconds(arguments.interval_s);
+    if (arguments.shows_sources) {
+      FAIRFS_RETURN_IF_ERROR(load_sources.MeasureLoad(interval));
+    } else {
+      std::this_thread::sleep_for(interval);
+    }
     const JobSample sample = sampler.TakeJobSample();
+    const Json sources = arguments.shows_sources ? load_sources.DescribeSources(sample.interval) : Json();
     if (is_live) fmt::print("\033[H\033[J");
     if (arguments.is_json) {
-      fmt::print("{}\n", FormatJson({{"time", sample.health["time"]},
-                                     {"health", sample.health["health"]},
-                                     {"jobs", DescribeJobs(sample.interval, SIZE_MAX)}}));
+      Json document = {{"time", sample.health["time"]},
+                       {"health", sample.health["health"]},
+                       {"jobs", DescribeJobs(sample.interval, SIZE_MAX)}};
+      if (arguments.shows_sources) document.update(sources);
+      fmt::print("{}\n", FormatJson(document));
     } else {
-      PrintJobs(sample, is_live);
+      PrintJobs(sample, is_live, arguments.shows_sources ? FormatSources(sources) : "");
     }
     std::fflush(stdout);
   }
@@ -97,6 +130,7 @@ void RegisterCommands(Command root) {
   auto arguments = std::make_shared<MonitorArguments>();
   root.AddSubcommand("top", "Show each job's share, bandwidth, latency and waits")
       .AddOption("--json", arguments->is_json, "Print JSON")
+      .AddOption("--sources", arguments->shows_sources, "Also show the busiest clients and files")
       .AddOption("-n,--count", arguments->sample_count,
                  "The number of samples; default: endless on a terminal, else 1")
       .AddOption("--interval", arguments->interval_s, "Seconds between samples")

@@ -293,5 +293,28 @@ TEST_F(FailureTest, DeferredWritesAreSentAgainInOrderAndWithinTheWindow) {
   EXPECT_EQ(first.transport.call_counts[WriteRequest::kType], 10);
 }
 
+// The disk defers the writes with a window of one, and then serves each admitted write after 1 s.
+TEST_F(FailureTest, WindowDoesNotHoldWritesBehindASlowAdmittedOne) {
+  constexpr uint64_t kWriteCount = 16;
+  const auto file = Open(first);
+  ASSERT_OK(Write(*file, 0, "x"));
+  const TimePoint retry_time = executor.GetTime() + 100ms;
+  first.transport.interceptor = [&](const Address&, const Message& request, Callback<Message>& done) {
+    if (request.type != WriteRequest::kType) return false;
+    const bool is_admitted = executor.GetTime() >= retry_time;
+    executor.ScheduleAfter(is_admitted ? 1s : 1ms, [is_admitted, done = std::move(done)]() mutable {
+      done(Message{WriteRequest::kType, Encode(WriteReply{{is_admitted, 100ms, /*window_bytes=*/1}})});
+    });
+    return true;
+  };
+  uint64_t success_count = 0;
+  for (uint64_t offset = 0; offset < kWriteCount; ++offset) {
+    file->Write(offset, std::string_view("x"), {},
+                [&](Result<void> result) { success_count += result ? 1 : 0; });
+  }
+  ASSERT_TRUE(executor.RunUntil([&] { return success_count == kWriteCount; }));
+  EXPECT_LT(ConvertToSeconds(executor.GetTime() - retry_time), 1.5);
+}
+
 }  // namespace
 }  // namespace fairfs

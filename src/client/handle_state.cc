@@ -1,6 +1,7 @@
 #include "client/handle_state.h"
 
 #include "client/shared_file.h"
+#include "protocol/load_messages.h"
 
 namespace fairfs {
 namespace {
@@ -27,7 +28,8 @@ HandleState::HandleState(ClientContext& context, const OpenRequest& request, con
                     .is_for_execution = request.is_for_execution},
       id_(reply.handle),
       is_unlogged_(reply.is_unlogged),
-      source_{NoteTracker(ClientId{context.executor.GenerateRandom()}, context.executor.GetTime())},
+      source_{NoteTracker(MakeNoteId(context.metadata.client_id(), context.executor.GenerateRandom()),
+                          context.executor.GetTime())},
       report_(report) {
   SetCapability(reply.file.capability);
   RecordLeaderState(send_time, reply);

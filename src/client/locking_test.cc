@@ -267,6 +267,27 @@ TEST_F(LockingTest, PossibleAppendDoesNotStartInsideAnAppendThatHasLostItsLock) 
   EXPECT_EQ(FinishStalledAppend().value_or(0), kMiB - 10);
 }
 
+TEST_F(LockingTest, PossibleAppendWaitsForALeaderThatOtherClientsReach) {
+  const auto writer = Open(first);
+  const auto other = Open(second);
+  const uint64_t offset = kMiB + kMinStripeUnit - 10;
+  ASSERT_OK(Write(*writer, kMiB, "x"));  // Allocates the next segment.
+  ASSERT_OK(Truncate(*writer, offset));
+  ASSERT_OK(Write(*writer, kMiB, "x"));
+  const std::string record = GenerateBytes(100);
+  drop_message = [write_count = 0](const Envelope& envelope) mutable {
+    if (envelope.source != "first") return false;
+    return envelope.destination == "metadata" || (envelope.type == WriteRequest::kType && ++write_count > 1);
+  };
+  writer->WritePossibleAppend({.extent = {offset, record}}, {}, [this](const Result<void>& written) {
+    stalled_offset = written ? Result<uint64_t>(0) : ForwardError(written);
+  });
+  executor.RunFor(3s);
+  ASSERT_OK(Append(*other, "next"));
+  EXPECT_ERROR(FinishStalledAppend(), ErrorCode::kAlreadyExists);
+  EXPECT_EQ(Read(*other, offset, kMiB), "next");
+}
+
 // LOSS50, expected to fail.
 TEST_F(LockingTest, KnownIssuePossibleAppendWithoutALeaderIsTorn) {
   const auto writer = Open(first);

@@ -3,11 +3,12 @@
 #include "client/appending.h"
 #include "client/locking.h"
 #include "client/transfer.h"
+#include "protocol/timings.h"
 
 namespace fairfs {
 namespace {
 
-// A write that is probably no append continues without the lock if no leader answers for this long.
+// A write that is probably no append may continue without the lock if no leader answers for this long.
 constexpr Duration kLeaderTimeout = 1s;
 
 // The head, which is the first stripe unit, decides a conflict with an append at the same offset. The append
@@ -24,8 +25,8 @@ class PossibleAppendCall : public std::enable_shared_from_this<PossibleAppendCal
         on_idle_(std::move(on_idle)) {}
 
   void Start() {
-    if (!write_.is_probable &&
-        ((!write_.is_file_shared && !MayHaveTail()) || context_.leases.IsLeaderUnreachable()))
+    if (!write_.is_probable && ((!write_.is_file_shared && !MayHaveTail()) ||
+                                (context_.leases.IsLeaderUnreachable() && MayWriteWithoutLeader())))
       return WriteData({});
     lock_ = std::make_shared<AppendLock>(access_, std::move(on_idle_));
     AcquireLock();
@@ -35,6 +36,11 @@ class PossibleAppendCall : public std::enable_shared_from_this<PossibleAppendCal
   bool MayHaveTail() const {
     const uint64_t unit = access_.file->layouts->GetStripeUnit(write_.extent.offset);
     return write_.extent.offset % unit + write_.extent.data.size() > unit;
+  }
+
+  // A leader that only this client cannot reach would let another append start at the end of the head.
+  bool MayWriteWithoutLeader() const {
+    return !MayHaveTail() || context_.leases.HasNoLeaderSince(context_.executor.GetTime());
   }
 
   Deadline MakeLeaderDeadline() const {
@@ -63,7 +69,14 @@ class PossibleAppendCall : public std::enable_shared_from_this<PossibleAppendCal
       return Finish(deadline_.MakeExpiryError(is_head_written_, error.message));
     if (is_head_written_)
       return Finish(MakeError(ErrorCode::kOutcomeUnknown, "partly written: {}", error.message));
-    write_.is_probable ? Finish(tl::unexpected(error)) : WriteData({});
+    if (write_.is_probable) return Finish(tl::unexpected(error));
+    const bool has_timed_out =
+        error.code == ErrorCode::kDeadlineExceeded || error.code == ErrorCode::kOutcomeUnknown;
+    if (!has_timed_out || MayWriteWithoutLeader()) return WriteData({});
+    // That call has asked the storage servers, whose answer is valid for kSilenceAnswerLifetime.
+    context_.executor.ScheduleAfter(kSilenceAnswerLifetime / 2, [this, self = shared_from_this()] {
+      MayWriteWithoutLeader() ? WriteData({}) : AcquireLock();
+    });
   }
 
   void QueryEnd() {

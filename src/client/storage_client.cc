@@ -23,6 +23,10 @@ constexpr Duration kChannelLifetime = 10s;
 // Reads avoid a disk for this long after it has reported that it is their job's bottleneck.
 constexpr Duration kBottleneckLifetime = 2s;
 constexpr uint64_t kInitialWindowBytes = 16 * kMiB;
+// A disk defers a request at once, so after this time it has admitted those in flight. Its next reply may
+// take over a second. Meanwhile a small window would hide the queued requests from its admission and its
+// deadline.
+constexpr Duration kWindowGrowthInterval = 40ms;
 constexpr uint32_t kMaxCorruptionCount = 4;
 constexpr Duration kLayoutCheckInterval = 1s;  // For a read of a group that is down.
 
@@ -126,7 +130,6 @@ void StorageClient::EnqueueRequest(PendingRequest& pending) {
   const auto [entry, is_new] = channels_.try_emplace({request.tag.job, request.target.disk});
   Channel& channel = entry->second;
   if (is_new) channel.window_bytes = kInitialWindowBytes;
-  channel.use_time = executor_.GetTime();
   channel.queue.insert(pending.id);
   pending.state = State::kQueued;
   pending.channel = &channel;
@@ -209,6 +212,7 @@ void StorageClient::DrainChannel(Channel& channel) {
       return;
     channel.queue.erase(channel.queue.begin());
     channel.in_flight_bytes = in_flight_bytes;
+    channel.use_time = executor_.GetTime();
     SendAttempt(pending, &channel);
   }
 }
@@ -576,6 +580,7 @@ void StorageClient::CheckRequests() {
   }
   std::vector<uint64_t> expired_ids;
   std::vector<uint64_t> unreachable_ids;
+  std::vector<Channel*> blocked_channels;
   for (const auto& [id, pending] : requests_) {
     if (HasExpired(*pending, now)) {
       expired_ids.push_back(id);
@@ -584,10 +589,18 @@ void StorageClient::CheckRequests() {
     if (now - pending->submit_time >= kLayoutCheckInterval &&
         MayNeedNewerBase(map_cache_.map(), pending->request))
       unreachable_ids.push_back(id);
+    if (Channel* channel = pending->channel; pending->state == State::kQueued && !channel->is_paused &&
+                                             *channel->queue.begin() == id &&
+                                             now - channel->use_time >= kWindowGrowthInterval) {
+      const uint64_t bytes = 2 * channel->in_flight_bytes + pending->request.length;
+      channel->window_bytes = std::max(channel->window_bytes, std::min(bytes, kInitialWindowBytes));
+      blocked_channels.push_back(channel);
+    }
     if (pending->state == State::kInFlight && pending->request.kind == RequestKind::kRead)
       HedgeIfLate(*pending, now);
     if (now - pending->submit_time >= kSlowRequestAge) RelayIfUnreachable(*pending, now);
   }
+  for (Channel* channel : blocked_channels) DrainChannel(*channel);
   for (const uint64_t id : expired_ids) {
     if (!requests_.contains(id)) continue;  // An earlier callback has cancelled it.
     PendingRequest& pending = *requests_.at(id);

@@ -32,6 +32,13 @@ class AdminClient {
     });
   }
 
+  // Sends a request of the servers, which has no credentials, to the last known leader. Does not repeat it.
+  template <typename Request>
+  Result<typename Request::Reply> SendToLeader(const Request& request) {
+    return RunUntilComplete<typename Request::Reply>(
+        *loop_, [&](auto done) { metadata_.SendOnce(request, kDefaultTimeout, std::move(done)); });
+  }
+
   // Makes one attempt at each call, many at a time, and returns the results in the same order.
   template <typename Request>
   std::vector<Result<typename Request::Reply>> CallShards(

@@ -32,13 +32,22 @@ constexpr std::pair<std::string_view, bool SchedulerConfig::*> kSwitches[] = {
     {"read_ahead", &SchedulerConfig::use_read_ahead},
 };
 
+// These keys are for comparisons: set one only to measure what the default gains. The baselines are off for
+// the following reasons.
+// - `policy = "per_server"` needs no service notes or counters, but the median of the worst job's share falls
+//   from 0.93 to 0.58 (journal/one-tag-rule.md).
+// - `policy = "arrival"` is a plain queue, in which a wide burst takes a narrow job from 61 to 6 MiB/s
+//   (journal/policy-scenarios.md, docs/policies.md).
+// - `policy = "in_place"` models a store without a log. It writes at 9% of the limit, against 95%
+//   (journal/aioli.md).
+// - `waiting = "fixed"` gains 1% with slow flushes, but costs a lone blocking writer a fifth. `"none"` gains
+//   the same 1%, but costs a few writers on such disks 43% (journal/aioli.md).
 void ReadBaselineKeys(const TomlTable& table, SchedulerConfig& config) {
   table.ReadEnum("policy", config.policy, kPolicyNames);
   table.ReadEnum("waiting", config.waiting, kWaitingNames);
   for (const auto& [key, member] : kSwitches) table.ReadBool(key, config.*member);
 }
 
-// Returns the [baseline] table, or an empty string if every key has its default.
 void ReadMigration(const TomlTable& table, MigrationConfig& config) {
   table.ReadBool("automatic", config.is_automatic);
   double cold_age_s = ConvertToSeconds(config.cold_age);
@@ -52,6 +61,7 @@ std::string FormatMigration(const MigrationConfig& config) {
                      ConvertToSeconds(config.cold_age));
 }
 
+// Returns the [baseline] table, or an empty string if every key has its default.
 std::string FormatBaseline(const SchedulerConfig& config) {
   const SchedulerConfig defaults;
   std::string text;
@@ -134,6 +144,9 @@ class ConfigReader {
     table.Require({"path"});
     DiskConfig disk{.path = ReadPath(table, "path")};
     table.ReadSize("size", disk.size, kMinDiskSize, 1024 * kTiB);
+    // `sparse` lets disk files exceed the host's free space. It is off because a write then fails once the
+    // host is full. `model` makes memory or a fast drive behave as a known disk, and is off because it only
+    // adds delay. Both are for trials and benchmarks (journal/local-cluster-and-benchmark.md).
     table.ReadBool("sparse", disk.is_sparse);
     if (table.Contains("model")) disk.model = ReadDiskModelConfig(table.GetTable("model"));
     if (table.Contains("pool")) disk.pool = ReadPoolName(table);

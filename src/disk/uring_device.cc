@@ -75,7 +75,8 @@ class UringDevice final : public BlockDevice {
                    kMaxBlockingThreadCount);
       return;
     }
-    loop_.WatchDescriptor(ring_->ring_fd, lifetime_.Guard([this] { ReapCompletions(); }));
+    ring_watch_ =
+        static_cast<Reactor&>(loop_).CreateUrgentWatch(ring_->ring_fd, [this] { ReapCompletions(); });
   }
 
   ~UringDevice() override {
@@ -287,6 +288,7 @@ class UringDevice final : public BlockDevice {
   const DiskPartition partition_;
   const DiskFile& file_ = *partition_.file;
   std::optional<io_uring> ring_;  // Empty for a file in memory, and where io_uring is disabled.
+  std::unique_ptr<DescriptorWatch> ring_watch_;
   std::optional<ThreadPool> threads_;
   uint64_t last_sequence_ = 0;
   std::deque<Operation> queued_;

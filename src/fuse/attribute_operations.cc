@@ -1,4 +1,5 @@
 // Attributes, permissions, extended attributes and statfs.
+#include <linux/capability.h>
 #include <sys/xattr.h>
 
 #include "fuse/kernel_request.h"
@@ -78,11 +79,29 @@ void ScheduleLinkCheck(const KernelRequest& request, const std::shared_ptr<Kerne
   });
 }
 
+// During a truncation, Linux 7.3 limits the size that stat returns to the kernel's own. A KernelFile keeps
+// that large enough, unless the file is open only for appending. Without a readable handle, this waits for no
+// page.
+void RaiseUncheckedSize(MountState& mount, NodeId node, uint64_t size) {
+  const std::shared_ptr<KernelFile> kernel = mount.files.FindKernelFile(FileId{node});
+  if (kernel && (!kernel->IsUnchecked() || std::ranges::any_of(kernel->handles(), &MountHandle::is_readable)))
+    return;
+  if (size != 0) RaiseKernelSize(mount.agent.device(), node, size);
+}
+
+// Precedes the reply to a getattr. A raise makes the kernel discard that, with its mode, so it must be rare.
+void RaiseSizeDuringTruncation(MountState& mount, NodeId node, uint64_t size) {
+  if (!mount.inode_locks.MayBeTruncating(node)) return;
+  RaiseUncheckedSize(mount, node, size);
+  mount.inode_locks.WaitUntilApplied(node, [] {});
+}
+
 void ReplyOpenFileAttributes(const KernelRequest& request, const std::shared_ptr<KernelFile>& kernel,
                              bool is_seek, const FileAttributes& attributes, uint32_t attempt_number) {
   const auto is_answered = std::make_shared<bool>(false);
   kernel->PrepareAttributeReply(request.GetThreadId(), request.options(), attributes.size, is_seek, [=] {
     if (std::exchange(*is_answered, true)) return;
+    if (kernel->IsUnchecked()) RaiseSizeDuringTruncation(request.mount(), attributes.inode, attributes.size);
     if (!is_seek || !kernel->IsExact() || !kernel->IsSizeUnapplied())
       return SendAttributes(request, attributes);
     // lseek would return the unbounded size. The failed probe may have begun without the caller's descriptor.
@@ -97,10 +116,12 @@ void ReplyAttributes(const KernelRequest& request, NodeId node, bool is_seek,
   if (attributes.type == FileType::kDirectory) request.walk().RecordPermissionCheck();
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{node});
   if (!kernel) {
+    RaiseSizeDuringTruncation(request.mount(), node, attributes.size);
     const auto ancestors = attributes.type == FileType::kDirectory
                                ? request.mount().directories.ListVerifiedAncestors(attributes)
                                : std::vector<FileId>();
-    const bool may_cache = node == attributes.inode && ancestors;
+    const bool may_cache =
+        node == attributes.inode && ancestors && !request.mount().inode_locks.MayBeTruncating(node);
     return SendAttributes(
         request, attributes,
         may_cache ? request.mount().files.GrantAttributeTimeout(attributes, *ancestors) : 0s);
@@ -325,32 +346,33 @@ void TruncateUnderOwnerLocks(const KernelRequest& request, FileId file, std::sha
   lock_handle ? lock_handle->file->VerifyLocks(request.options(), std::move(truncate)) : truncate({});
 }
 
-// All threads outside the mount's PID namespace share one PathWalk, so their checks are counted by file.
-void RecordCapabilityCheck(const KernelRequest& request, FileId file) {
-  if (request.GetThreadId() != 0) return request.walk().RecordCapabilityCheck();
-  if (MountFile* state = request.mount().files.Find(file)) {
-    ++state->capability_check_count;
-    state->capability_check_time = request.mount().loop.GetTime();
-  }
+// A program's truncation first asks for the size of the file's capabilities. If some exist, the kernel
+// removes them under the inode's lock, directly before the setattr. The mount claims that where it needs the
+// removal: for thread id 0, which all threads outside its PID namespace share, and for
+// RaiseSizeDuringTruncation. Writes can ask too, and would pay for it. Every other user of the attribute also
+// reads its value.
+void ReplyCapabilityCheck(const KernelRequest& request, const KernelFile* kernel, size_t buffer_size) {
+  const auto needs_size = [](const auto& handle) { return handle->is_writable && !handle->is_appending; };
+  if (request.GetThreadId() != 0 && kernel != nullptr && std::ranges::any_of(kernel->handles(), needs_size))
+    return request.ReplyError(EOPNOTSUPP);
+  buffer_size == 0 ? void(fuse_reply_xattr(request.get(), XATTR_CAPS_SZ_2)) : request.ReplyError(ENODATA);
 }
 
-bool TakeCapabilityCheck(const KernelRequest& request, FileId file) {
-  if (request.GetThreadId() != 0) return request.walk().FollowsCapabilityCheck();
+bool TakeCapabilityRemoval(const KernelRequest& request, FileId file) {
   MountFile* state = request.mount().files.Find(file);
-  if (state == nullptr || std::exchange(state->has_failed_write, false) || state->capability_check_count == 0)
-    return false;
-  --state->capability_check_count;
-  return true;
+  return state != nullptr && std::exchange(state->follows_capability_removal, false);
 }
 
 // After a failed asynchronous write past its size, the kernel truncates the file to that size, and ignores
 // the result. That would remove what other clients have just appended. The request equals that of an
 // ftruncate, but no check for file capabilities precedes it.
 bool IsKernelTruncation(const KernelRequest& request, FileId file, uint64_t size,
-                        bool follows_capability_check) {
-  if (!request.mount().files.FindKernelFile(file)->MayBeKernelSize(size)) return false;
-  return follows_capability_check ? IsInSubmitCall(request.GetThreadId())
-                                  : !IsInTruncateCall(request.GetThreadId());
+                        bool follows_capability_removal) {
+  if (follows_capability_removal || !request.mount().files.FindKernelFile(file)->MayBeKernelSize(size))
+    return false;
+  if (request.GetThreadId() == 0) return true;
+  return request.walk().FollowsCapabilityCheck() ? IsInSubmitCall(request.GetThreadId())
+                                                 : !IsInTruncateCall(request.GetThreadId());
 }
 
 // `handle` may be null.
@@ -386,10 +408,13 @@ void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values,
                    fuse_file_info* info) {
   const KernelRequest request(raw_request);
   const FileId file = GetFileId(node);
-  const bool follows_capability_check = TakeCapabilityCheck(request, file);
+  const bool follows_capability_removal = TakeCapabilityRemoval(request, file);
   // The agent's kRefreshPermissions. The kernel adds a mode to it if the file has a set-id bit.
-  if ((fields & ~FUSE_SET_ATTR_MODE) == 0 && request.mount().files.IsApplyingPermissions() &&
-      IsFromAgent(request)) {
+  const bool is_refresh = (fields & ~FUSE_SET_ATTR_MODE) == 0 &&
+                          request.mount().files.IsApplyingPermissions() && IsFromAgent(request);
+  // A write that removes capabilities sends a setattr without fields.
+  if (is_refresh || (fields == 0 && follows_capability_removal &&
+                     request.mount().files.FindKernelFile(file)->CountWritableHandles() != 0)) {
     const std::optional<FileAttributes> attributes = request.mount().files.FindKernelAttributes(file);
     if (!attributes) return request.ReplyError(ENOENT);
     return ReplyChangedAttributes(request, file, /*is_truncation=*/false, *attributes);
@@ -409,7 +434,7 @@ void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values,
   }
   // The kernel would truncate only the alias. It repeats the lookup, which then returns the file itself.
   if (node != file.value) return request.ReplyError(ESTALE);
-  if (info != nullptr && IsKernelTruncation(request, file, values->st_size, follows_capability_check))
+  if (info != nullptr && IsKernelTruncation(request, file, values->st_size, follows_capability_removal))
     return request.ReplyError(ECANCELED);
   const std::shared_ptr<MountHandle> handle = FindTruncatingHandle(request, file, info);
   const auto truncate = [file, values = *values, fields, handle](const KernelRequest& self) {
@@ -458,11 +483,12 @@ void GetExtendedAttribute(fuse_req_t raw_request, fuse_ino_t node, const char* n
                     mount.client.GetMetadataCallCount(), mount.read_cache.miss_count()),
         size);
   }
-  if (std::string_view(name) == "security.capability") {
-    RecordCapabilityCheck(request, GetFileId(node));
+  if (name == kCapabilityAttribute) {
+    request.walk().RecordCapabilityCheck();
     // This precedes each truncation, during which the kernel holds back the write-back that a drop needs.
     if (const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(GetFileId(node)))
-      return kernel->DiscardStoresPastEnd([request] { request.ReplyError(EOPNOTSUPP); });
+      return kernel->DiscardStoresPastEnd([=] { ReplyCapabilityCheck(request, kernel.get(), size); });
+    return ReplyCapabilityCheck(request, /*kernel=*/nullptr, size);
   }
   // The kernel and ls ask for security labels all the time.
   if (!std::string_view(name).starts_with("user.") && !IsAclAttribute(name))
@@ -497,6 +523,17 @@ void SetExtendedAttribute(fuse_req_t request, fuse_ino_t node, const char* name,
   KernelRequest(request).CallMetadata(std::move(change));
 }
 
+void RemoveExtendedAttribute(fuse_req_t raw_request, fuse_ino_t node, const char* name) {
+  const KernelRequest request(raw_request);
+  if (name != kCapabilityAttribute)
+    return request.CallMetadata(SetExtendedAttributeRequest{.path = {GetFileId(node)}, .name = name});
+  if (MountFile* state = request.mount().files.Find(GetFileId(node)))
+    state->follows_capability_removal = true;
+  // The kernel may apply the reply to an earlier getattr only during the truncation.
+  RaiseUncheckedSize(request.mount(), node, request.mount().files.sizes().GetPossiblyMissedSize(node));
+  request.ReplyError(EOPNOTSUPP);
+}
+
 }  // namespace
 
 void AddAttributeOperations(fuse_lowlevel_ops& operations) {
@@ -506,9 +543,7 @@ void AddAttributeOperations(fuse_lowlevel_ops& operations) {
   operations.getxattr = GetExtendedAttribute;
   operations.listxattr = ListExtendedAttributes;
   operations.setxattr = SetExtendedAttribute;
-  operations.removexattr = [](fuse_req_t request, fuse_ino_t node, const char* name) {
-    KernelRequest(request).CallMetadata(SetExtendedAttributeRequest{.path = {GetFileId(node)}, .name = name});
-  };
+  operations.removexattr = RemoveExtendedAttribute;
 }
 
 }  // namespace fairfs

@@ -32,8 +32,6 @@ constexpr uint64_t kMaxCopyLength = 2 * kGiB;  // The count in the reply has 32 
 // An abandoned write can leave holes and an inexact size. A healthy cluster, or one failover, ends a write
 // within this time.
 constexpr Duration kWriteCancellationDelay = 3s;
-// ls also reads security.capability, so no truncation may ever consume such a check.
-constexpr Duration kMaxCapabilityCheckAge = 10s;
 
 void ReplyData(const KernelRequest& request, const Buffer& data) {
   fuse_reply_buf(request.get(), data.data(), data.size());
@@ -650,15 +648,10 @@ size_t ApplyCopyLimit(MountHandle& handle, uint32_t thread_id, uint64_t offset, 
 
 void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
            fuse_file_info* info) {
-  KernelRequest request(raw_request);
+  const KernelRequest request(raw_request);
   const std::shared_ptr<MountHandle> handle = request.GetHandle(info).shared_from_this();
   if (info->writepage == 0 && size != 0) {
-    if (MountFile& state = *request.mount().files.Find(handle->id); request.GetThreadId() == 0) {
-      request.RecordExtendedFile(handle->id);  // Another request of the same call may extend it.
-      if (state.kernel->MayExtend(offset + size) &&
-          request.mount().loop.GetTime() - state.capability_check_time > kMaxCapabilityCheckAge)
-        state.capability_check_count = 0;
-    }
+    request.mount().files.Find(handle->id)->follows_capability_removal = false;
     size = ApplyCopyLimit(*handle, request.GetThreadId(), offset, size);
     if (size == 0) return request.ReplyError(EINTR);  // The copy returns the count that it has.
   }

@@ -61,6 +61,10 @@ bool MayBufferWrites(int flags) {
 }
 
 // The process's setting overrides the file's, which overrides the mount's.
+// Write-behind raises one blocking writer's rate 3 to 6 times (journal/everyday-speed.md,
+// journal/earlier-measurements.md). It is off by default because a write that has returned is then neither
+// durable nor visible to other nodes before fsync or close. Turn it on for files that one node writes, with
+// programs that check the result of those calls. Files with writers on several nodes gain nothing.
 uint64_t ChooseWriteBehindBytes(const MountState& mount, const FileHandle& file, int flags,
                                 std::optional<uint64_t> process_setting) {
   if (!MayBufferWrites(flags)) return 0;

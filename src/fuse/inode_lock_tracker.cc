@@ -44,6 +44,14 @@ std::vector<uint64_t> ListHeldLocks(std::string_view request) {
   }
 }
 
+bool IsPartOfTruncation(std::string_view request) {
+  const auto header = ReadFuseStruct<fuse_in_header>(request);
+  const std::string_view argument = request.substr(sizeof(header));
+  if (header.opcode == FUSE_REMOVEXATTR)
+    return argument.substr(0, argument.find('\0')) == kCapabilityAttribute;
+  return header.opcode == FUSE_SETATTR && (ReadFuseStruct<fuse_setattr_in>(argument).valid & FATTR_SIZE) != 0;
+}
+
 }  // namespace
 
 void InodeLockTracker::RecordRequest(std::string_view request) {
@@ -56,14 +64,22 @@ void InodeLockTracker::RecordRequest(std::string_view request) {
   const std::vector<uint64_t> locks = ListHeldLocks(request);
   for (const uint64_t lock : locks) RemoveReply(lock);
   const bool is_creation = header.opcode == FUSE_CREATE || header.opcode == FUSE_MKNOD;
-  if (is_creation || header.opcode == FUSE_SETATTR || header.opcode == FUSE_LINK)
-    requests_[header.unique] = {locks.back(), header.pid, is_creation};
+  const bool is_truncation = IsPartOfTruncation(request);
+  if (is_truncation) truncated_files_.insert(header.nodeid);
+  if (is_creation || is_truncation || header.opcode == FUSE_SETATTR || header.opcode == FUSE_LINK)
+    requests_[header.unique] = {locks.back(), header.pid, is_creation, is_truncation};
 }
 
 void InodeLockTracker::RecordReply(uint64_t unique, int error, std::string_view body) {
   const auto entry = requests_.extract(unique);
-  if (!entry || error != 0) return;
+  if (!entry) return;
   const Request& request = entry.mapped();
+  if (request.is_truncation) {
+    truncated_files_.erase(request.lock);
+    return AddReply(request.lock,
+                    {.file = request.lock, .thread_id = request.thread_id, .is_truncation = true});
+  }
+  if (error != 0) return;
   AddReply(request.lock, {request.is_creation ? ReadFuseStruct<fuse_entry_out>(body).nodeid : request.lock,
                           request.thread_id});
 }
@@ -117,6 +133,11 @@ std::function<void()> InodeLockTracker::BeginLinkRemoval(uint64_t file, uint32_t
     if (--counts->at(file) == 0) counts->erase(file);
   });
   return [this, file, thread_id, request] { AddReply(file, {file, thread_id, /*is_link_removal=*/true}); };
+}
+
+bool InodeLockTracker::MayBeTruncating(uint64_t file) const {
+  const auto entry = replies_.find(file);
+  return truncated_files_.contains(file) || (entry != replies_.end() && entry->second.is_truncation);
 }
 
 bool InodeLockTracker::HasUnappliedLinkRemoval(uint64_t file) const {

@@ -18,6 +18,8 @@
 
 namespace fairfs {
 
+inline constexpr std::string_view kCapabilityAttribute = "security.capability";
+
 // It sees the bytes of the FUSE protocol, and performs no I/O. All ids of files are node ids.
 class InodeLockTracker {
  public:
@@ -38,6 +40,10 @@ class InodeLockTracker {
   // a lookup, an unlink or a rename, or who needs a page that is being read.
   void WaitUntilApplied(uint64_t file, Task done);
 
+  // True from the request for a truncation, or for the removal of kCapabilityAttribute that precedes one,
+  // until its reply is known to be applied.
+  bool MayBeTruncating(uint64_t file) const;
+
   // The kernel decrements the link count of `file` after the removal of a name. Hold the result until the
   // reply, and call it directly before a successful one.
   std::function<void()> BeginLinkRemoval(uint64_t file, uint32_t thread_id);
@@ -52,6 +58,7 @@ class InodeLockTracker {
     uint64_t file = 0;
     uint32_t thread_id = 0;
     bool is_link_removal = false;
+    bool is_truncation = false;
     uint64_t number = 0;
     std::vector<Task> waiters;
   };
@@ -60,6 +67,7 @@ class InodeLockTracker {
     uint64_t lock = 0;
     uint32_t thread_id = 0;
     bool is_creation = false;  // `lock` is the directory, and the reply names the file.
+    bool is_truncation = false;
   };
 
   void AddReply(uint64_t lock, Reply reply);
@@ -70,6 +78,7 @@ class InodeLockTracker {
   absl::flat_hash_map<uint64_t, Reply> replies_;     // By the node whose lock their threads may hold.
   absl::flat_hash_map<uint64_t, absl::flat_hash_set<uint64_t>> locks_by_file_;
   absl::flat_hash_map<uint32_t, uint64_t> locks_by_thread_;
+  absl::flat_hash_set<uint64_t> truncated_files_;  // Of the running requests.
   // Of the running requests, by file. Those may outlive this object.
   const std::shared_ptr<absl::flat_hash_map<uint64_t, size_t>> removal_counts_ =
       std::make_shared<absl::flat_hash_map<uint64_t, size_t>>();

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <linux/fuse.h>
 
+#include <array>
 #include <set>
 
 #include "fuse/request_gate.h"
@@ -24,7 +25,7 @@ class InodeLockTrackerTest : public testing::Test {
   }
 
   void AnswerSetattr(uint32_t thread_id) {
-    tracker.RecordReply(SendRequest(FUSE_SETATTR, kFile, thread_id), 0, "");
+    tracker.RecordReply(SendRequest(FUSE_SETATTR, kFile, thread_id, fuse_setattr_in{}), 0, "");
   }
   void StartWait() {
     tracker.WaitUntilApplied(kFile, [this] { ++applied_count; });
@@ -95,8 +96,23 @@ TEST_F(InodeLockTrackerTest, CreationIsAppliedUnderTheDirectorysLockAndLinkUnder
   EXPECT_EQ(applied_count, 1);
 }
 
+TEST_F(InodeLockTrackerTest, TruncationLastsFromTheRemovalOfCapabilitiesUntilTheLockIsFree) {
+  tracker.RecordReply(
+      SendRequest(FUSE_REMOVEXATTR, kFile, /*thread_id=*/10, std::to_array("security.capability")),
+      -EOPNOTSUPP, "");
+  EXPECT_TRUE(tracker.MayBeTruncating(kFile));
+  const uint64_t unique =
+      SendRequest(FUSE_SETATTR, kFile, /*thread_id=*/10, fuse_setattr_in{.valid = FATTR_SIZE});
+  EXPECT_TRUE(tracker.MayBeTruncating(kFile));
+  tracker.RecordReply(unique, -EPERM, "");
+  StartWait();
+  EXPECT_TRUE(tracker.MayBeTruncating(kFile));
+  lock_waits.at(0).second();
+  EXPECT_FALSE(tracker.MayBeTruncating(kFile));
+}
+
 TEST_F(InodeLockTrackerTest, FailuresChangeNothing) {
-  tracker.RecordReply(SendRequest(FUSE_SETATTR, kFile, /*thread_id=*/10), -EPERM, "");
+  tracker.RecordReply(SendRequest(FUSE_SETATTR, kFile, /*thread_id=*/10, fuse_setattr_in{}), -EPERM, "");
   std::function<void()> record_removal = tracker.BeginLinkRemoval(kFile, /*thread_id=*/10);
   EXPECT_TRUE(tracker.MayDecrementLinkCount(kFile));
   record_removal = nullptr;

@@ -80,6 +80,8 @@ struct AgentReply {
 bool SetUnboundedSize(int device, NodeId node);
 // Also makes the kernel discard the attributes in the replies to all requests that it has already sent.
 void InvalidateAttributes(int device, NodeId node);
+// `size` must not be zero. This waits while the page of its last byte is being read.
+void RaiseKernelSize(int device, NodeId node, uint64_t size);
 
 // The main function of the agent process. Returns only if its descriptors are missing.
 Result<void> RunKernelAgent();

@@ -56,12 +56,6 @@ void InvalidatePages(int device, NodeId node, uint64_t offset, uint64_t length) 
          fuse_notify_inval_inode_out{node, static_cast<int64_t>(offset), static_cast<int64_t>(length)});
 }
 
-// The kernel raises its size before it locks the page of a store. The byte is unreadable, so none is stored.
-void RaiseKernelSize(int device, NodeId node, uint64_t size) {
-  Notify(device, FUSE_NOTIFY_STORE, fuse_notify_store_out{node, size - 1, 1},
-         {std::bit_cast<const char*>(uintptr_t{1}), 1});
-}
-
 // Without FUSE_EXPIRE_ONLY, the kernel would detach an entry that is in use, and any mount on it.
 void ExpireEntries(int device, NodeId directory, std::string_view names) {
   constexpr uint32_t kExpireOnlyFlag = 1;
@@ -457,6 +451,12 @@ bool SetUnboundedSize(int device, NodeId node) {
     return false;
   InvalidatePages(device, node, kUnboundedSize - 1, 1);
   return true;
+}
+
+// The kernel raises its size before it locks the page of a store. The byte is unreadable, so none is stored.
+void RaiseKernelSize(int device, NodeId node, uint64_t size) {
+  Notify(device, FUSE_NOTIFY_STORE, fuse_notify_store_out{node, size - 1, 1},
+         {std::bit_cast<const char*>(uintptr_t{1}), 1});
 }
 
 void InvalidateAttributes(int device, NodeId node) {

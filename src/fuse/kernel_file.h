@@ -40,6 +40,7 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   // The contents lease and the size.
 
   bool IsUnbounded() const { return size_.state() == SizeState::kUnbounded; }
+  bool IsUnchecked() const { return size_.state() == SizeState::kUnchecked; }
   // Whether `size` includes every acknowledged write.
   bool IsExact() const { return size_.state() == SizeState::kExact && HasLease() && !is_acquiring_; }
   // Whether the kernel may have a larger size although IsExact holds.

@@ -57,7 +57,6 @@ void KernelRequest::DelayCancellation(Duration delay) const {
 }
 
 void KernelRequest::ReplyError(int error_number) const {
-  if (MountFile* state = mount_.files.Find(extended_file_)) state->has_failed_write = true;
   if (error_number == ESTALE) {
     const bool is_pinnable = !mount_.directories.FindRemovedAttributes(GetFileId(node_));
     error_number = walk_->HandleStaleInode(is_pinnable ? node_ : 0);

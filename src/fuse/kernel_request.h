@@ -60,8 +60,6 @@ class KernelRequest {
     return {[this] { return BuildContext(); }, options_};
   }
 
-  // The kernel may truncate `file` if this write fails, and no capability check must admit that.
-  void RecordExtendedFile(FileId file) { extended_file_ = file; }
   void ReplyError(int error_number) const;
 
   // Returns a callback that replies with the error, or calls `on_success` with the value.
@@ -97,7 +95,6 @@ class KernelRequest {
   std::shared_ptr<PathWalk> walk_;
   CallOptions options_;
   NodeId node_ = mount_.channel.GetCurrentNode();
-  FileId extended_file_;
 };
 
 // Without timeouts.

@@ -48,11 +48,8 @@ struct MountFile {
   std::deque<std::shared_ptr<LockRelease>> lock_releases;  // In progress, in the order of their starts.
   std::weak_ptr<MountHandle> last_writer;
   std::weak_ptr<MountHandle> last_write_back_handle;
-  // The reads of security.capability with thread id 0 that no setattr has followed yet.
-  uint32_t capability_check_count = 0;
-  // With thread id 0, since the last setattr. The inode's lock makes the kernel's truncation the next one.
-  bool has_failed_write = false;
-  TimePoint capability_check_time;                 // Of the last one.
+  // No write or setattr has followed the last removal of security.capability. See ReplyCapabilityCheck.
+  bool follows_capability_removal = false;
   std::shared_ptr<KernelPermissions> permissions;  // Null after a restart, until the first reply.
   // The kernel has decremented its link count, which may have been out of date.
   bool may_have_zero_link_count = false;

@@ -36,7 +36,9 @@ class ReportedSizeTable {
   // For each other reply with attributes.
   void RecordAttributes(uint64_t node, const FileAttributes& attributes) {
     if (attributes.type != FileType::kRegular) return;
-    ReportedSize& size = inodes_[node].size;
+    Inode& inode = inodes_[node];
+    inode.last_size = attributes.size;
+    ReportedSize& size = inode.size;
     if (size.only_size != attributes.size) size.only_size.reset();
     if (attributes.is_size_exact) size.last_exact_size = attributes.size;
   }
@@ -60,9 +62,16 @@ class ReportedSizeTable {
     return entry == inodes_.end() ? ReportedSize() : entry->second.size;
   }
 
+  // Returns the size of the last RecordAttributes, or zero if the kernel is known to have that.
+  uint64_t GetPossiblyMissedSize(uint64_t node) const {
+    const auto entry = inodes_.find(node);
+    return entry == inodes_.end() || entry->second.size.only_size ? 0 : entry->second.last_size;
+  }
+
  private:
   struct Inode {
     uint64_t reference_count = 0;
+    uint64_t last_size = 0;
     ReportedSize size;
   };
 

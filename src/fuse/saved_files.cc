@@ -12,6 +12,7 @@ void OpenFileTable::Save(SavedMount& saved) const {
   absl::flat_hash_set<HandleId> saved_ids;
   for (const auto& [id, file] : files_) {
     SavedFile& saved_file = saved.files.emplace_back(file.kernel->Save());
+    saved_file.follows_capability_removal = file.follows_capability_removal;
     for (const std::shared_ptr<MountHandle>& handle : file.kernel->handles()) {
       SavedHandle saved_handle = handle->file->Save();
       SavedDescriptor descriptor{
@@ -55,6 +56,7 @@ void OpenFileTable::Restore(const SavedMount& saved) {
   for (const SavedFile& saved_file : saved.files) {
     const FileId id{saved_file.attributes.inode};
     MountFile& file = files_[id];
+    file.follows_capability_removal = saved_file.follows_capability_removal;
     std::vector<std::shared_ptr<MountHandle>> handles;
     for (const SavedDescriptor& descriptor : saved_file.descriptors) {
       const auto handle = handles.emplace_back(std::make_shared<MountHandle>());

@@ -51,6 +51,7 @@ struct SavedFile {
   bool is_unbounded = false;
   uint64_t page_end = 0;
   std::vector<SavedDescriptor> descriptors;
+  bool follows_capability_removal = false;
 };
 
 // An entry of OriginalPages. These are not part of SavedFile, whose size has only 32 bits.

@@ -22,20 +22,16 @@ Result<void> ChangeOwner(Operation& operation, Inode& inode, uint32_t uid, uint3
     return MakeError(ErrorCode::kNotPermitted, "uid {} cannot give inode {} to {}:{}", credentials.uid,
                      attributes.inode, uid, gid);
   }
-  if (!inode.IsDirectory()) ClearSetIdBits(credentials, inode);
+  if (!inode.IsDirectory()) {
+    if ((attributes.mode & S_IXGRP) == 0)
+      FAIRFS_RETURN_IF_ERROR(CheckGroupIdVerified(credentials, attributes.gid, attributes.mode));
+    ClearSetIdBits(credentials, inode);
+  }
   const QuotaLimits limits = credentials.uid == 0 ? QuotaLimits::kIgnore : QuotaLimits::kEnforce;
   return ChangeChargedInode(operation.transaction, inode, limits, [&] {
     attributes.uid = uid;
     attributes.gid = gid;
   });
-}
-
-// Gives a retryable error if `mode` would lose its set-gid bit for a group that the caller may belong to.
-Result<void> CheckGroupIdVerified(const CallerCredentials& credentials, uint32_t gid, uint32_t mode) {
-  if ((mode & S_ISGID) == 0 || MaySetGroupId(credentials, gid) ||
-      std::ranges::count(credentials.unverified_groups, gid) == 0)
-    return {};
-  return MakeUnverifiedGroupError(credentials.uid);
 }
 
 Result<void> ChangeMode(Operation& operation, Inode& inode, uint32_t mode) {

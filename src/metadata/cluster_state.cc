@@ -85,7 +85,10 @@ void ClusterState::HandleHeartbeat(const HeartbeatRequest& heartbeat) {
   const TimePoint now = state_.executor().GetTime();
   controller_.HandleHeartbeat(map_, heartbeat, now);
   for (const DiskReport& report : heartbeat.disks) {
-    contacts_[report.uuid] = {report.incarnation, now, heartbeat.job_table_version};
+    const auto [entry, is_new] = contacts_.try_emplace(report.uuid);
+    // A server keeps reporting the failure of a disk that has since been moved to another.
+    if (is_new || report.failure.empty() || report.incarnation == entry->second.incarnation)
+      entry->second = {report.incarnation, now, heartbeat.job_table_version};
   }
 }
 

@@ -134,15 +134,15 @@ GroupId GroupSelector::SelectGroup(const Allocation& allocation,
   for (const GroupId group : pairs_[MakePairKey(first.id, second.id, is_pinned, allowed_servers)]) {
     const GroupInfo& info = map_->groups[group.value];
     if (!IsMovable(*map_, info) || (needs_first_as_primary && info.members[0].disk != first.id)) continue;
-    expected_bytes_[group.value] = std::max(expected_bytes_[group.value], get_stored_bytes(group));
-    if (!smallest || expected_bytes_[group.value] < expected_bytes_[smallest->value]) smallest = group;
+    const uint64_t stored_bytes = get_stored_bytes(group);
+    uint64_t& expected_bytes = expected_bytes_[group.value];
+    expected_bytes = std::max(expected_bytes, stored_bytes);
+    // The group with the fewest past allocations may be full while others are empty again.
+    const uint64_t size = group_count >= kLargeGroupCount ? stored_bytes : expected_bytes;
+    if (size + std::min(byte_count, max_bytes / 2) > max_bytes) continue;
+    if (!smallest || expected_bytes < expected_bytes_[smallest->value]) smallest = group;
   }
-  GroupId selected = new_group;
-  if (smallest) {
-    const uint64_t size =
-        group_count >= kLargeGroupCount ? get_stored_bytes(*smallest) : expected_bytes_[smallest->value];
-    if (size + std::min(byte_count, max_bytes / 2) <= max_bytes) selected = *smallest;
-  }
+  const GroupId selected = smallest.value_or(new_group);
   expected_bytes_.resize(std::max<size_t>(expected_bytes_.size(), selected.value + 1));
   expected_bytes_[selected.value] += byte_count;
   return selected;

@@ -69,6 +69,20 @@ TEST_F(GroupSelectorTest, GroupsAreReusedAfterTheirFilesAreDeleted) {
   EXPECT_EQ(map_.groups.size(), 16);
 }
 
+TEST_F(GroupSelectorTest, EmptyGroupsAreReusedWhileANewerOneIsFull) {
+  const auto rotate_files = [&] {
+    for (int round = 0; round < 20; ++round) {
+      std::ranges::fill(stored_bytes_, 0);
+      Allocate(32, /*is_written=*/true);
+    }
+  };
+  rotate_files();
+  // A burst adds a group whose past allocations are far below those of the others.
+  while (map_.groups.size() < 49) Allocate(1, /*is_written=*/true);
+  rotate_files();
+  EXPECT_EQ(map_.groups.size(), 49);
+}
+
 TEST_F(GroupSelectorTest, PinnedSegmentsHaveTheirOwnGroups) {
   for (const bool is_pinned : {false, true, false, true}) Allocate(1, /*is_written=*/true, is_pinned);
   EXPECT_EQ(map_.groups.size(), 2);

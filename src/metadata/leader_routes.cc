@@ -3,8 +3,16 @@
 #include "metadata/leader.h"
 #include "metadata/operations.h"
 #include "metadata/trash.h"
+#include "protocol/load_messages.h"
 
 namespace fairfs {
+
+static Result<GetParentReply> Execute(Operation& operation, const GetParentRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation));
+  const Result<Inode> inode = LoadInode(operation.transaction, request.file);
+  FAIRFS_RETURN_IF_ERROR(inode);
+  return GetParentReply{inode->parent};
+}
 
 template <typename... Requests>
 absl::flat_hash_map<MessageType, Leader::Route> Leader::BuildRoutes() {
@@ -56,7 +64,7 @@ const Leader::Route* Leader::FindRoute(MessageType type) {
       SetQuotaRequest, ListQuotasRequest, RemoveQuotaRequest, GetPathUsageRequest, RecordAccessRequest,
       FindDataRangesRequest, PreviewScanRequest, ApplyScanRequest, JobActivityRequest, ListLocksRequest,
       SetPoolCodeRequest, AcceptChunkLossRequest, GetPoolPolicyRequest, ListClientsRequest,
-      EvictClientRequest, InspectFileRequest>();
+      EvictClientRequest, InspectFileRequest, GetParentRequest>();
   const auto route = routes.find(type);
   return route == routes.end() ? nullptr : &route->second;
 }

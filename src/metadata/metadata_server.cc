@@ -7,7 +7,7 @@
 #include "metadata/threaded_transport.h"
 #include "metadata/worker_pool.h"
 #include "rpc/stop_signals.h"
-#include "security/munge.h"
+#include "security/group_database.h"
 #include "security/process_identity.h"
 
 namespace fairfs {

@@ -148,6 +148,13 @@ bool MaySetGroupId(const Credentials& credentials, uint32_t gid) {
   return credentials.uid == 0 || IsGroupMember(credentials, gid);
 }
 
+Result<void> CheckGroupIdVerified(const CallerCredentials& credentials, uint32_t gid, uint32_t mode) {
+  if ((mode & S_ISGID) == 0 || MaySetGroupId(credentials, gid) ||
+      std::ranges::count(credentials.unverified_groups, gid) == 0)
+    return {};
+  return MakeUnverifiedGroupError(credentials.uid);
+}
+
 Result<bool> AreAncestorsSearchable(Operation& operation, FileId ancestor) {
   for (int depth = 0; depth < kMaxDirectoryDepth; ++depth) {
     const Result<Inode> directory = LoadInode(operation.transaction, ancestor);
@@ -309,6 +316,7 @@ Result<Inode> CreateChild(Operation& operation, ResolvedPath& path, Inode inode,
   if (inode.IsDirectory()) {
     attributes.mode = (attributes.mode & ~(S_ISUID | S_ISGID)) | (inherits_group ? S_ISGID : 0);
   } else if ((attributes.mode & S_IXGRP) != 0 && !MaySetGroupId(credentials, attributes.gid)) {
+    FAIRFS_RETURN_IF_ERROR(CheckGroupIdVerified(credentials, attributes.gid, attributes.mode));
     attributes.mode &= ~S_ISGID;
   }
   InheritPermissions(inode, path.directory, umask);

@@ -17,6 +17,8 @@ tl::unexpected<Error> MakeUnverifiedGroupError(uint32_t uid);
 Result<void> CheckOwner(const Credentials& credentials, const Inode& inode);
 // Returns whether the caller may give a file of the group `gid` the set-group-id bit.
 bool MaySetGroupId(const Credentials& credentials, uint32_t gid);
+// Gives a retryable error if `mode` would lose its set-gid bit for a group that the caller may belong to.
+Result<void> CheckGroupIdVerified(const CallerCredentials& credentials, uint32_t gid, uint32_t mode);
 
 // Returns whether the caller may search `ancestor` and each directory above it. Fails as CheckGroupsVerified
 // does.

@@ -102,6 +102,9 @@ Result<ListQuotasReply> Execute(Operation& operation, const ListQuotasRequest& /
     for (const auto& [key, quota] :
          transaction.Scan<QuotaRecord>(MakePrefixRange(MakeKey(GetQuotaTable(kind))), kMaxListedQuotaCount)) {
       const QuotaId id{kind, GetKeyInteger(key, 0)};
+      const CallerCredentials& credentials = operation.credentials();
+      if (kind == QuotaKind::kGroup && std::ranges::count(credentials.unverified_groups, id.value) != 0)
+        return MakeUnverifiedGroupError(credentials.uid);
       if (IsVisible(operation, id)) reply.quotas.push_back(BuildStatus(id, quota));
     }
   }

@@ -380,6 +380,9 @@ void SegmentMover::SealObjects(SegmentKey key, uint32_t stripe_unit) {
                   if (reply) {
                     move.sealed_groups.push_back(id);
                     std::ranges::copy(reply->held_ranges, std::back_inserter(move.held_ranges));
+                    // An object leaves a short gap open only if a rank is about to write there.
+                    if (MergeRanges(reply->held_ranges, move.max_gap, SIZE_MAX) != reply->held_ranges)
+                      move.max_gap = 0;
                   }
                   if (--move.pending_seal_count != 0) return;
                   LogMove(key);

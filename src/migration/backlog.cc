@@ -79,6 +79,9 @@ void Backlog::PollDisk(const DiskInfo& info, Disk& disk) {
   for (auto entry = watched.begin(); entry != last; ++entry) request.objects.push_back(entry->second);
   if (now >= disk.scan_start_time && disk.candidates.size() < kMaxCandidateCount / 2)
     request.first_object = disk.next_object;
+  // The leader need not hear of each small file that stays on flash.
+  request.omits_small_files =
+      IsFlashPool(context_.map(), info.pool) && disk.pressure != Pressure::kShortFlash;
   disk.next_poll_time = TimePoint::max();
   auto handle_reply = [this, &disk, request, now, pool = info.pool](const Result<InspectDiskReply>& reply) {
     disk.next_poll_time = now + (IsFlashPool(context_.map(), pool) ? kFlashPollInterval : kPollInterval);
@@ -95,12 +98,7 @@ void Backlog::PollDisk(const DiskInfo& info, Disk& disk) {
       if (!stored_objects.contains(object)) disk.candidates.erase(object);
     }
     if (!request.first_object) return;
-    // The leader need not hear of each small file that stays on flash.
-    const bool keeps_small_files =
-        disk.pressure != Pressure::kHardDisk && disk.pressure != Pressure::kShortFlash;
-    for (const ObjectSummary& summary : reply->scanned_objects) {
-      if (!keeps_small_files || summary.data_end >= kFirstSegmentSize) RecordObject(disk, summary);
-    }
+    for (const ObjectSummary& summary : reply->scanned_objects) RecordObject(disk, summary);
     disk.next_object = reply->next_object.value_or(ObjectId());
     if (!reply->next_object) disk.scan_start_time = now + kScanPause;
   };
@@ -252,8 +250,10 @@ Coroutine Backlog::Migrate(Choice choice) {
   const Result<void> result =
       co_await AwaitCallback<void>([&](auto resume) { migration.Run(std::move(resume)); });
   if (result && migration.encoded_bytes() != 0 && segment.index != 0) {
-    // Its disk cannot tell the short first segment of a large file from a small file.
-    SegmentMigration first(context_, {segment.file, 0}, choice.thoroughness);
+    // Until it has migrated once, its disk cannot tell the short first segment of a large file from a small
+    // file.
+    SegmentMigration first(context_, {segment.file, 0},
+                           std::max(choice.thoroughness, Thoroughness::kNewData));
     std::ignore = co_await AwaitCallback<void>([&](auto resume) { first.Run(std::move(resume)); });
   }
   running_segments_.erase(segment);

@@ -4,6 +4,7 @@
 
 #include "common/codec.h"
 #include "protocol/migration_messages.h"
+#include "protocol/retirement.h"
 
 namespace fairfs {
 namespace {
@@ -37,10 +38,20 @@ bool IsWorthReplacing(const RangeProblem& problem, const BaseRecord& base) {
   const uint64_t stored_bytes = CountBytes(ClipRanges(problem.stored_ranges, base.range));
   if (stored_bytes == 0) {
     return problem.thoroughness >= Thoroughness::kAllBases &&
-           (base.sets.table != problem.code_table || base.retired_end < base.end);
+           (base.sets.table != problem.code_table || !IsFullyRetired(base));
   }
   return problem.thoroughness >= Thoroughness::kAllData ||
          (problem.thoroughness >= Thoroughness::kNewData && 4 * stored_bytes >= CountBytes(base.data_ranges));
+}
+
+// A base needs data, so holes that were added after the last one are covered by a longer replacement.
+void CoverTrailingHoles(const RangeProblem& problem, std::vector<ByteRange>& chosen) {
+  if (problem.thoroughness < Thoroughness::kAllBases || problem.bases.bases.empty()) return;
+  const ByteRange last = problem.bases.bases.back().range;
+  const uint64_t end = std::min(AlignUp(problem.exact_size.value_or(0), kMaxStripeUnit), problem.segment.end);
+  if (end <= last.end || (!chosen.empty() && chosen.back().end > last.end)) return;
+  if (chosen.empty() || chosen.back() != last) chosen.push_back(last);
+  chosen.back().end = end;
 }
 
 }  // namespace
@@ -55,6 +66,7 @@ std::vector<ByteRange> ChooseBaseRanges(const RangeProblem& problem) {
     gap_begin = base.range.end;
   }
   AddGapRanges(problem, {gap_begin, problem.segment.end}, chosen);
+  CoverTrailingHoles(problem, chosen);
   // A new base takes at most two thirds of kMaxSegmentBaseBytes.
   const bool is_crowded = bases.size() >= kMaxBaseCount || Encode(bases).size() > kMaxSegmentBaseBytes / 4;
   if (chosen.empty() || !is_crowded) return chosen;

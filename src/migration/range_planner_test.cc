@@ -58,6 +58,18 @@ TEST(RangePlannerTest, OnlyACommandAppliesAnotherCode) {
   EXPECT_THAT(Choose(bases, {}, kAllBases, CodeTableId{1}), ElementsAre(MakeRange(0, 100)));
 }
 
+TEST(RangePlannerTest, CommandExtendsTheLastBaseOverLaterHoles) {
+  const SegmentBases bases{.bases = {MakeBase(1, MakeRange(0, 4))}};
+  const uint64_t size = MakeRange(0, 9).end;
+  EXPECT_THAT(ChooseBaseRanges({kSegment, bases, {}, {}, kAllData, size}), IsEmpty());
+  EXPECT_THAT(ChooseBaseRanges({kSegment, bases, {}, {}, kAllBases, MakeRange(0, 4).end}), IsEmpty());
+  EXPECT_THAT(ChooseBaseRanges({kSegment, bases, {}, {}, kAllBases, size}), ElementsAre(MakeRange(0, 9)));
+  EXPECT_THAT(ChooseBaseRanges({kSegment, bases, {}, {}, kAllBases, 3 * kGiB}), ElementsAre(kSegment));
+  const std::vector stored{MakeRange(1, 2), MakeRange(6, 7)};
+  EXPECT_THAT(ChooseBaseRanges({kSegment, bases, stored, {}, kAllBases, size}),
+              ElementsAre(MakeRange(0, 4), MakeRange(4, 9)));
+}
+
 TEST(RangePlannerTest, RandomWritesAreAlwaysCoveredByFewBasesThatCommit) {
   std::mt19937_64 random(1);  // NOLINT(bugprone-random-generator-seed)
   SegmentBases bases;

@@ -25,6 +25,8 @@ struct InspectDiskRequest {
   DiskId disk;
   std::vector<ObjectId> objects;         // At most kMaxInspectedObjectCount.
   std::optional<ObjectId> first_object;  // Of a page to scan.
+  // The scan omits the first segments that are short and have never migrated.
+  bool omits_small_files = false;
 };
 
 struct ObjectState {

@@ -33,6 +33,10 @@ bool IsRetired(const SegmentBases& segment, GroupId group, uint64_t offset) {
          FindReopening(*base, group, offset) == nullptr;
 }
 
+bool IsFullyRetired(const BaseRecord& base) {
+  return base.reopenings.empty() && base.end <= AlignDown(base.retired_end, kMaxStripeUnit);
+}
+
 bool MayHaveLostWrites(const BaseRecord& base, GroupId group, uint64_t offset, uint64_t lost_version) {
   if (lost_version == 0) return false;
   if (!IsBelowRetiredEnd(base, offset)) return base.map_version <= lost_version;

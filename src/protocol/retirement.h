@@ -19,6 +19,8 @@ namespace fairfs {
 bool IsWritable(const SegmentBases& segment, GroupId group, uint64_t offset);
 // True if `group` had no data of the unit when the leader had this copy of `segment`.
 bool IsRetired(const SegmentBases& segment, GroupId group, uint64_t offset);
+// True if that holds for every group and every unit of `base` that no truncation has removed.
+bool IsFullyRetired(const BaseRecord& base);
 // True if `group`, with this GroupInfo::lost_version, may have lost a write that the unit's `base` lacks. If
 // that holds for any unit of the group, it holds for the last one of the base's range.
 bool MayHaveLostWrites(const BaseRecord& base, GroupId group, uint64_t offset, uint64_t lost_version);

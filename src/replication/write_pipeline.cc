@@ -38,6 +38,20 @@ tl::unexpected<Error> MakeFencingError(const ObjectId& object, ErrorCode code) {
   return MakeError(code, "segment {} of file {} is being truncated or sealed", object.segment, object.file);
 }
 
+// Extends each range to the start of its first unit, and closes the short gaps that follow complete units. A
+// rank that has begun a unit continues in the gap after it, so that gap must be able to move.
+std::vector<ByteRange> MergeHeldRanges(std::vector<ByteRange> ranges, const SealObjectRequest& request) {
+  const uint64_t unit = request.target.stripe_unit;
+  for (ByteRange& range : ranges) range.begin = AlignDown(range.begin, unit);
+  ranges = MergeRanges(std::move(ranges), /*max_gap=*/0, SIZE_MAX);
+  for (size_t index = 1; index < ranges.size(); ++index) {
+    uint64_t& end = ranges[index - 1].end;
+    if (ranges[index].begin <= (end % unit == 0 ? end + request.max_gap : AlignUp(end, unit)))
+      end = ranges[index].begin;
+  }
+  return MergeRanges(std::move(ranges), /*max_gap=*/0, kMaxHeldRangeCount);
+}
+
 // Adds the object's data from `offset` on to `ranges`, one page of extents in each task.
 void ListHeldRanges(const std::shared_ptr<GroupContext>& group, const SealObjectRequest& request,
                     uint64_t offset, std::vector<ByteRange> ranges, Callback<SealObjectReply> done) {
@@ -50,12 +64,11 @@ void ListHeldRanges(const std::shared_ptr<GroupContext>& group, const SealObject
     }
     const uint64_t end = plan->offset + plan->length;
     if (end == kMaxFileSize) AppendEvictedRanges(group->disk.GetStore(), *plan, ranges);
-    for (ByteRange& range : ranges) {
-      range = {AlignDown(range.begin, request.target.stripe_unit),
-               AlignUp(range.end, request.target.stripe_unit)};
+    ranges = MergeHeldRanges(std::move(ranges), request);
+    if (end == kMaxFileSize) {
+      for (ByteRange& range : ranges) range.end = AlignUp(range.end, request.target.stripe_unit);
+      return done(SealObjectReply{std::move(ranges)});
     }
-    ranges = MergeRanges(std::move(ranges), request.max_gap, kMaxHeldRangeCount);
-    if (end == kMaxFileSize) return done(SealObjectReply{std::move(ranges)});
     group->disk.executor.ScheduleAfter(
         0s, [group, request, end, ranges = std::move(ranges), done = std::move(done)]() mutable {
           if (group->is_retired) return done(group->MakeRetiredError());

@@ -54,7 +54,7 @@ std::seed_seq ReadKernelSeed() {
 }
 
 constexpr size_t kBackgroundThreadCount = 4;
-// Tasks that post further tasks get this many rounds in a turn, and then the loop polls again.
+// Tasks that post further tasks get this many rounds in each FinishTurn, so the loop still polls.
 constexpr int kMaxTaskRoundCount = 8;
 // Timers and sends wait for at most this many ready descriptors.
 constexpr int kMaxEventCount = 32;
@@ -135,6 +135,9 @@ class EpollEventLoop final : public Reactor {
       HandleEvents(std::span(events).first(std::max(event_count, 0)));
       RunDueTimers();
       FinishTurn();
+      // A disk in memory completes its operations at the end of a turn. Their replies must not wait for the
+      // next turn's receives (journal/burst-profile.md).
+      FinishTurn();
       if (!is_busy) continue;
       const Duration turn_duration = GetTime() - start_time - std::exchange(guest_wait_, 0s);
       busy_time_.store(GetBusyTime() + turn_duration, std::memory_order_relaxed);
@@ -192,12 +195,17 @@ class EpollEventLoop final : public Reactor {
   }
 
   void WatchDescriptor(int descriptor, Task on_readable) override {
+    owned_watches_.push_back(CreateUrgentWatch(descriptor, std::move(on_readable)));
+  }
+
+  std::unique_ptr<DescriptorWatch> CreateUrgentWatch(int descriptor, Task on_readable) override {
     auto watch = CreateWatch(FileDescriptor(fcntl(descriptor, F_DUPFD_CLOEXEC, 0)),
                              [on_readable = std::move(on_readable)](Readiness) mutable { on_readable(); });
     FAIRFS_CHECK(watch.has_value());
     epoll_event event{.events = EPOLLIN};
     FAIRFS_CHECK(epoll_ctl(urgent_epoll_.get(), EPOLL_CTL_ADD, (*watch)->GetDescriptor(), &event) == 0);
-    owned_watches_.emplace_back(std::move(*watch))->SetInterest(Readiness::kReadable, true);
+    (*watch)->SetInterest(Readiness::kReadable, true);
+    return std::move(*watch);
   }
 
   void SetIdlePolicy(absl::AnyInvocable<IdlePolicy()> choose_policy) override {

@@ -5,6 +5,7 @@
 
 #include "common/file_descriptor.h"
 #include "rpc/loop_test_support.h"
+#include "rpc/reactor.h"
 
 namespace fairfs {
 namespace {
@@ -30,13 +31,35 @@ TEST(EventLoopTest, EndlessTasksAndOverdueTimersStarveNothing) {
   const auto loop = EventLoop::Create();
   std::function<void()> repost = [&] { loop->Post(repost); };
   std::function<void()> reschedule = [&] { loop->ScheduleAt(TimePoint(), reschedule); };
+  std::function<void()> repost_at_turn_end = [&] {
+    static_cast<Reactor&>(*loop).PostAtTurnEnd(repost_at_turn_end);
+  };
   repost();
   reschedule();
+  repost_at_turn_end();
   const FileDescriptor event(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
   eventfd_t value = 0;
   loop->WatchDescriptor(event.get(), [&] { eventfd_read(event.get(), &value); });
   loop->ScheduleAfter(1ms, [&] { eventfd_write(event.get(), 7); });
   EXPECT_TRUE(RunUntil(*loop, [&] { return value == 7; }));
+}
+
+TEST(EventLoopTest, SendCausedByATurnEndTaskPrecedesTheNextEvents) {
+  const auto loop = EventLoop::Create();
+  auto& reactor = static_cast<Reactor&>(*loop);
+  const FileDescriptor event(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
+  std::vector<std::string> steps;
+  loop->WatchDescriptor(event.get(), [&] {
+    eventfd_t value = 0;
+    eventfd_read(event.get(), &value);
+    steps.emplace_back("receive");
+  });
+  reactor.PostAtTurnEnd([&] {
+    eventfd_write(event.get(), 1);
+    reactor.PostAtTurnEnd([&] { steps.emplace_back("send"); });
+  });
+  ASSERT_TRUE(RunUntil(*loop, [&] { return steps.size() == 2; }));
+  EXPECT_THAT(steps, testing::ElementsAre("send", "receive"));
 }
 
 TEST(EventLoopTest, TasksFromAnotherThreadRunInOrder) {

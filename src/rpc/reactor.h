@@ -28,6 +28,8 @@ class Reactor : public EventLoop {
  public:
   virtual Result<std::unique_ptr<DescriptorWatch>> CreateWatch(FileDescriptor descriptor,
                                                                ReadinessHandler on_ready) = 0;
+  // As WatchDescriptor, until the result is destroyed. `descriptor` must be closed at that time.
+  virtual std::unique_ptr<DescriptorWatch> CreateUrgentWatch(int descriptor, Task on_readable) = 0;
   // Runs `task` after the other work of this turn, before the loop waits again.
   virtual void PostAtTurnEnd(Task task) = 0;
   // As IdlePolicy::poll_end_time.

@@ -37,8 +37,9 @@ class CounterExchange {
 
   // Sets this shard's address, as it appears in the cluster map.
   void SetAddress(Address address);
-  // `queue` must outlive the executor's run.
+  // `queue` must outlive the executor's run, unless it is removed.
   void AddQueue(FairQueue& queue);
+  void RemoveQueue(FairQueue& queue) { std::erase(queues_, &queue); }
   void SetJobTable(const JobTable& table);
   // Returns an entry for each job in each pool.
   std::vector<JobStatistics> GetJobStatistics() const;

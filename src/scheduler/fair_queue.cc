@@ -46,6 +46,9 @@ constexpr Duration kMaxCountedClientWait = 10s;
 constexpr Duration kCountedDeferralAge = 4 * kRoundTime;
 // A request that has waited this long counts towards its job's overdraft.
 constexpr double kSlowWaitSeconds = 0.9;
+// A request may use an overdraft from this age on. Younger ones would fill the queue, and the disk would
+// serve all jobs in order of arrival.
+constexpr Duration kMinOverdraftAge = 300ms;
 constexpr double kPromisedWaitSeconds = 2;
 // The time that the deadline leaves for the current turn, unless seeks make a turn longer.
 constexpr double kMinTurnSeconds = 0.1;
@@ -174,8 +177,9 @@ void FairQueue::SetBacklog(JobId job, const std::optional<Backlog>& backlog) {
     // Serving another job instead costs it a detour, so waiting any longer gains nothing.
     anticipation_end_time_ = now + costs_.GetDetourTime();
   }
-  // Only the lead on a limit counts the client wait of a read that returns to the backlog.
-  if (flow.share().limit_bytes_per_s == 0 && (head || flow.head())) {
+  // Only the lead on a limit counts the client wait of a read that returns to the backlog. Writes leave it
+  // while the store is blocked, and keep their age.
+  if (flow.share().limit_bytes_per_s == 0 && (head || (flow.head() && flow.is_reading))) {
     flow.delayed_requests.erase(flow.delayed_requests.begin(),
                                 flow.FindDelayedRequest(head ? head->arrival_time : TimePoint::max()));
   }
@@ -309,7 +313,7 @@ ByteAllowance FairQueue::ComputeAllowance(const RequestTag& tag, bool is_write, 
          .client_wait = std::clamp<Duration>(tag.client_wait, 0s, kMaxClientAge),
          .multiplier = std::min(flow.estimator.GetMultiplier(), disk_count) * depth,
          .bytes_per_cost = flow.request_bytes / flow.request_cost,
-         .ignores_limit = flow.gathering.has_end_to_end_deadline && tag.client_wait >= kCountedDeferralAge},
+         .ignores_limit = flow.gathering.is_throttled && tag.client_wait >= kCountedDeferralAge},
         now);
     // The virtual time advances only with service, so an idle disk accepts any job.
     const bool is_idle =
@@ -318,9 +322,11 @@ ByteAllowance FairQueue::ComputeAllowance(const RequestTag& tag, bool is_write, 
   }
   if (!options_.is_admission_enabled) allowance.cost = std::numeric_limits<double>::infinity();
   const double bytes_per_cost = std::max<double>(bytes, 1) / flow.request_cost;
+  const bool is_overdraft_due = flow.gathering.is_throttled || tag.client_wait >= kMinOverdraftAge;
   return {allowance.cost * bytes_per_cost, (flow.queued_cost + flow.reserved_cost) * bytes_per_cost,
-          allowance.cost_per_s * bytes_per_cost, ComputeOverdraftAllowance(flow) * bytes_per_cost,
-          flow.gathering.has_end_to_end_deadline ? flow.in_flight.total_bytes : 0};
+          allowance.cost_per_s * bytes_per_cost,
+          is_overdraft_due ? ComputeOverdraftAllowance(flow) * bytes_per_cost : 0,
+          flow.gathering.is_throttled ? flow.in_flight.total_bytes : 0};
 }
 
 // A sequential process sends each request to another disk, which learns of the previous ones only from the

@@ -83,7 +83,7 @@ bool HasLessInFlight(const Flow& flow, double seconds, double cost_per_s) {
 }
 
 // Returns true if the job has little in flight for its limit, or had for a share that has just fallen.
-bool NeedsEndToEndDeadline(const Flow& flow) {
+bool IsThrottled(const Flow& flow) {
   const double share_cost_per_s = flow.GetShareCostPerSecond();
   if (const double limit = flow.share().limit_bytes_per_s; limit > 0) {
     // By Little's law, the job stays within its limit even if the deadline serves all of its requests.
@@ -106,11 +106,14 @@ bool IsLeaving(const Flow& flow) {
 bool NeedsOverdraft(const Flow& flow) {
   const double mean_wait_seconds = flow.GetMeanWaitSeconds();
   if (mean_wait_seconds >= kMaxInFlightSeconds || flow.average.sample_weight < kMinSampleWeight) return false;
-  if (flow.gathering.has_end_to_end_deadline ||
-      HasLessInFlight(flow, kMaxInFlightSeconds, flow.GetShareCostPerSecond()))
+  if (flow.gathering.is_throttled || HasLessInFlight(flow, kMaxInFlightSeconds, flow.GetShareCostPerSecond()))
+    return true;
+  // A suspended job keeps its weighted part of the time, which can be worth several times its share of bytes.
+  if (flow.coscheduling.HasSuspension() &&
+      HasLessInFlight(flow, kMaxInFlightSeconds, flow.coscheduling.cost_per_s()))
     return true;
   const bool is_mean_wait_short = mean_wait_seconds < kMaxGatheredMeanWaitSeconds;
-  // A starved reader's requests wait behind its client's window, where `pending_bytes` misses them.
+  // Only a few reads may be left at a disk that their job avoids, and each of them stalls a process.
   if (flow.is_reading) return is_mean_wait_short && HasSpareDisks(flow);
   // The mean wait alone is also short in the first second of a deep queue on all disks.
   const bool has_most_requests = flow.in_flight.pending_bytes * flow.estimator.disk_count() >=
@@ -206,15 +209,19 @@ void FairQueue::UpdateOverdrafts(TimePoint now) {
     if (IsLocal(*flow)) continue;
     GatheringState& state = flow->gathering;
     state.overdraft_seconds *= remaining_fraction;
-    state.has_end_to_end_deadline = !is_repairing && NeedsEndToEndDeadline(*flow);
+    state.is_throttled = !is_repairing && IsThrottled(*flow);
+    const bool has_competitor = utilization_ - flow->average.seconds >= kMinOverdrawnUtilization;
+    state.may_overdraw = has_competitor && !is_repairing && CanGather(*flow) && NeedsOverdraft(*flow) &&
+                         state.overdraft_seconds <= max_overdraft_seconds;
+    if (state.may_overdraw) state.overdraft_time = now;
+    // The requests that an overdraft has admitted have already waited in their clients.
+    state.has_end_to_end_deadline =
+        state.is_throttled || now < state.overdraft_time + TagQueue::kMaxDeadlineWait;
     if (flow->head() && flow->head()->has_end_to_end_deadline != state.has_end_to_end_deadline) {
       QueueHead head = *flow->head();
       head.has_end_to_end_deadline = state.has_end_to_end_deadline;
       tags_.SetHead(*flow, head, now);
     }
-    const bool has_competitor = utilization_ - flow->average.seconds >= kMinOverdrawnUtilization;
-    state.may_overdraw = has_competitor && !is_repairing && CanGather(*flow) && NeedsOverdraft(*flow) &&
-                         state.overdraft_seconds <= max_overdraft_seconds;
     state.min_latency_seconds = ComputeMinLatencySeconds(*flow, tags_.GetDebtSeconds(*flow), now);
   }
 }

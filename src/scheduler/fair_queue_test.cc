@@ -103,6 +103,73 @@ TEST_F(FairQueueTest, ReadOfALimitedJobKeepsItsClientWaitDuringReadAhead) {
   EXPECT_NEAR(usage.wait_cost_per_s / usage.cost_per_s, 1.15, 0.01);
 }
 
+TEST_F(FairQueueTest, WriteKeepsItsClientWaitWhileTheStoreIsBlocked) {
+  const TimePoint arrival_time = executor_.GetTime();
+  queue_.RecordArrival({.job = kFirst, .client_wait = 1s}, /*is_write=*/true, kSliceSize);
+  queue_.SetBacklog(kFirst, Backlog{arrival_time});
+  queue_.SetBacklog(kFirst, std::nullopt);
+  executor_.RunFor(150ms);
+  queue_.SetBacklog(kFirst, Backlog{arrival_time});
+  queue_.Charge(kFirst, kWriteSlice);
+  const JobUsage usage = queue_.CloseRound().at(0);
+  EXPECT_NEAR(usage.wait_cost_per_s / usage.cost_per_s, 1.15, 0.01);
+}
+
+// The first job reads quickly from eleven idle disks, so it is in debt at this one, which the second job
+// uses.
+class BottleneckTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kDiskCount = 12;
+
+  BottleneckTest() {
+    queue_.SetDiskCosts(
+        {.streaming_bytes_per_s = kSliceSize / ConvertToSeconds(kSliceTime), .seek_time = 4ms});
+    weights_.SetTable({.jobs = {{.name = "second", .weight = 8}}});
+    queue_.SetJobWeights(weights_);
+    executor_.SchedulePeriodically(100ms, [this] {
+      queue_.Charge(kFirst, {.bytes = kSliceSize, .device_time = kSliceTime});
+      UsageList usage = queue_.CloseRound();
+      JobUsage& reader = *std::ranges::find(usage, kFirst, &JobUsage::job);
+      reader.disk_count = kDiskCount;
+      reader.cost_per_s = reader.bytes_per_s = kGiB;
+      reader.pending_bytes = kGiB / 2.0;
+      queue_.SetClusterUsage(usage, kDiskCount);
+    });
+    for (int slice = 0; slice < 2000; ++slice) ServeSlice();
+  }
+
+  // Returns the job that the disk has served.
+  JobId ServeSlice() {
+    queue_.SetBacklog(kSecond, Backlog{executor_.GetTime()});
+    const JobId job = queue_.PickNext().job.value();
+    queue_.Charge(job, {.is_write = job == kSecond, .bytes = kSliceSize, .device_time = kSliceTime});
+    executor_.RunFor(kSliceTime);
+    return job;
+  }
+
+  double ComputeOverdraftBytes(Duration client_wait) {
+    const RequestTag tag{.job = kFirst, .client_wait = client_wait};
+    return queue_.ComputeAllowance(tag, /*is_write=*/false, kSliceSize, kAdmittedSeconds).overdraft_bytes;
+  }
+
+  ManualExecutor executor_;
+  JobWeights weights_;
+  FairQueue queue_{executor_};
+};
+
+TEST_F(BottleneckTest, ReaderGetsAnOverdraftAlthoughFewOfItsPendingBytesAreAtThisDisk) {
+  EXPECT_GT(ComputeOverdraftBytes(/*client_wait=*/500ms), 16 * kSliceSize);
+}
+
+TEST_F(BottleneckTest, NewRequestGetsNoOverdraft) { EXPECT_EQ(ComputeOverdraftBytes(/*client_wait=*/0s), 0); }
+
+TEST_F(BottleneckTest, DeadlineOfAnOverdraftCountsTheClientWait) {
+  const TimePoint arrival_time = executor_.GetTime();
+  queue_.RecordArrival({.job = kFirst, .client_wait = 1200ms}, /*is_write=*/false, kSliceSize);
+  queue_.SetBacklog(kFirst, Backlog{arrival_time});
+  while (ServeSlice() != kFirst) ASSERT_LT(executor_.GetTime() - arrival_time, 500ms);
+}
+
 TEST_F(FairQueueTest, SeekBoundReadCostsItsDiscountedTime) {
   EXPECT_NEAR(queue_.Charge(kFirst, {false, 4 * kKiB, 4ms}), kSliceSize / 2.0, 1);
   EXPECT_EQ(queue_.Charge(kSecond, {false, kSliceSize, 6ms}), kSliceSize);
@@ -212,11 +279,11 @@ TEST_F(AdmissionTest, LoneJobGetsUnderASecondOfTheDisk) {
 
 TEST_F(AdmissionTest, OverdraftLeavesMemoryForJobsWithCredit) {
   ServeSlices({kFirst, kSecond}, 2000);
-  ASSERT_GT(queue_.ComputeAllowance({.job = kFirst}, /*is_write=*/true, kSliceSize, 1).overdraft_bytes,
-            16 * kMiB);
+  const RequestTag tag{.job = kFirst, .client_wait = 500ms};
+  ASSERT_GT(queue_.ComputeAllowance(tag, /*is_write=*/true, kSliceSize, 1).overdraft_bytes, 16 * kMiB);
   AdmissionController admission(executor_, queue_, /*max_admitted_bytes=*/16 * kMiB);
   uint64_t admitted_bytes = 0;
-  while (!admission.Admit({.job = kFirst}, /*is_write=*/true, 64 * kKiB)) admitted_bytes += 64 * kKiB;
+  while (!admission.Admit(tag, /*is_write=*/true, 64 * kKiB)) admitted_bytes += 64 * kKiB;
   EXPECT_LT(admitted_bytes, 14 * kMiB);
 }
 

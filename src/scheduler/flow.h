@@ -51,11 +51,14 @@ struct GatheringState {
   // The disk time that slow requests have recently taken beyond the job's share.
   double overdraft_seconds = 0;
   bool may_overdraw = false;
-  double round_slow_seconds = 0;  // The disk time of slow requests in the open round.
+  TimePoint overdraft_time = TimePoint::min();  // The latest round with `may_overdraw`.
+  double round_slow_seconds = 0;                // The disk time of slow requests in the open round.
   // The first and the latest service of a slow request, in a period without a long gap.
   TimePoint slow_start_time;
   TimePoint slow_end_time = TimePoint::min();
-  double peak_share_cost_per_s = 0;        // A decaying maximum of JobTags::GetShareCostPerSecond.
+  double peak_share_cost_per_s = 0;  // A decaying maximum of JobTags::GetShareCostPerSecond.
+  // The job has little in flight for its limit, or had for a share that has just fallen.
+  bool is_throttled = false;
   bool has_end_to_end_deadline = false;    // See QueueHead.
   double min_latency_seconds = 0;          // What this disk asks for.
   double cluster_min_latency_seconds = 0;  // The highest that any disk asks for.

@@ -6,4 +6,4 @@ endif()
 
 fairfs_add_component(security
   DEPENDS fairfs_protocol fairfs_rpc PkgConfig::sodium PkgConfig::munge
-  SERVER_SOURCES etcd_certificates.cc SERVER_DEPENDS PkgConfig::crypto)
+  SERVER_SOURCES etcd_certificates.cc group_database.cc SERVER_DEPENDS PkgConfig::crypto ${CMAKE_DL_LIBS})

@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <csignal>
 #include <memory>
-#include <span>
 
 #include "common/units.h"
 
@@ -46,15 +45,6 @@ tl::unexpected<Error> MakeMungeError(const MungeContext& context, munge_err_t er
   const char* detail = munge_ctx_strerror(context.get());
   return MakeError(is_transient ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied, "MUNGE: {}",
                    detail != nullptr ? detail : munge_strerror(error));
-}
-
-// A group that does not exist is no error, and ERANGE shows that one exists.
-bool IsGroupLookupFailing(uint32_t gid) {
-  std::vector<char> storage(64 * kKiB);
-  group entry{};
-  group* found = nullptr;
-  const int error = getgrgid_r(gid, &entry, storage.data(), storage.size(), &found);
-  return error != 0 && error != ERANGE;
 }
 
 }  // namespace
@@ -109,20 +99,6 @@ Result<std::vector<uint32_t>> LookUpGroups(uint32_t uid) {
   groups.resize(count);
   std::ranges::sort(groups);
   return groups;
-}
-
-Result<std::vector<uint32_t>> VerifyGroups(uint32_t uid, const std::vector<uint32_t>& claimed_groups) {
-  constexpr size_t kMaxProbeCount = 16;
-  const auto has_outage = [&] {
-    return std::ranges::any_of(
-        std::span(claimed_groups).last(std::min(claimed_groups.size(), kMaxProbeCount)),
-        IsGroupLookupFailing);
-  };
-  if (!has_outage()) {
-    Result<std::vector<uint32_t>> groups = LookUpGroups(uid);
-    if (!has_outage()) return groups;
-  }
-  return MakeError(ErrorCode::kUnavailable, "cannot look up the groups of uid {} in the group database", uid);
 }
 
 }  // namespace fairfs

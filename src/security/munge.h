@@ -23,7 +23,5 @@ Result<MungeCredential> DecodeMungeCredential(const std::string& socket_path, co
 
 // Returns the sorted groups of `uid` in this host's user database; none if it has no entry.
 Result<std::vector<uint32_t>> LookUpGroups(uint32_t uid);
-// The same, but fails with kUnavailable if the group database gives an error for one of `claimed_groups`.
-Result<std::vector<uint32_t>> VerifyGroups(uint32_t uid, const std::vector<uint32_t>& claimed_groups);
 
 }  // namespace fairfs

@@ -100,7 +100,7 @@ Coroutine ChunkPeers::GetLiveness(std::vector<BaseId> bases, Callback<std::vecto
     const auto page = std::span(bases).subspan(states.size());
     request.bases.assign(page.begin(), page.begin() + std::min(page.size(), kMaxBaseQueryCount));
     const auto reply = co_await AwaitCallback<GetBaseLivenessReply>(
-        [&](auto resume) { leader_.Send(request, kLeaderTimeout, std::move(resume)); });
+        [&](auto resume) { leader_.Send(request, kLeaderTimeout, lifetime_.Guard(std::move(resume))); });
     if (!reply) co_return done(ForwardError(reply));
     if (reply->states.size() != request.bases.size()) {
       co_return done(MakeError(ErrorCode::kProtocolError, "the leader sent {} states for {} bases",

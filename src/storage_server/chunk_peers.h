@@ -43,6 +43,7 @@ class ChunkPeers {
 
   DiskContext& disk_;
   LeaderClient& leader_;
+  Lifetime lifetime_;  // `leader_` belongs to the shard, which outlives a closed disk.
 };
 
 inline auto AwaitDelay(Executor& executor, const Duration& delay) {

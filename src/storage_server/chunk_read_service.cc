@@ -94,10 +94,10 @@ void ChunkReadService::ReadChunk(const ReadChunkRequest& request, ReplyCallback<
       return done(WithPayload<ReadChunkReply>{{*deferral}});
   }
   ReplyCallback<ReadChunkRequest> finish =
-      [this, &disk, id = request.chunk, tag, size, start_time = executor_.GetTime(),
+      [this, &disk, id = request.chunk, file = request.file, tag, size, start_time = executor_.GetTime(),
        done = std::move(done)](Result<WithPayload<ReadChunkReply>> reply) mutable {
         if (!reply) disk.HandleChunkError(id, reply.error());
-        admitter_.FinishRequest(disk, tag, /*is_write=*/false, size, start_time,
+        admitter_.FinishRequest(disk, tag, file, /*is_write=*/false, size, start_time,
                                 reply ? &reply->body.receipt : nullptr);
         done(std::move(reply));
       };

@@ -8,7 +8,7 @@ namespace fairfs {
 
 class ChunkReadService {
  public:
-  // The arguments and the disks must outlive this object.
+  // The arguments must outlive this object.
   ChunkReadService(Executor& executor, Transport& transport, Dispatcher& dispatcher, const ClusterMap& map,
                    const CapabilityKey& capability_key, RequestAdmitter& admitter,
                    ChunkService::DiskFinder find_disk);

@@ -116,6 +116,13 @@ Coroutine RebuildChunk(RebuildContext context, MemberId member, CodeSet set, Mis
   const Result<bool> is_whole = co_await AwaitCallback<bool>(
       [&](auto resume) { CopyPieces(fetcher, **writer, is_move, std::move(on_fetched), std::move(resume)); });
   if (!is_whole) co_return done(ForwardError(is_whole));
+  // Sources also lack blocks if the base has been deleted since the audit. That is no loss.
+  if (!*is_whole) {
+    const std::vector<BaseId> bases(1, description->id.base);
+    const auto states = co_await AwaitCallback<std::vector<BaseLiveness>>(
+        [&](auto resume) { peers.GetLiveness(bases, std::move(resume)); });
+    if (states && states->front() == BaseLiveness::kDeleted) co_return done(0);
+  }
   // The chunk then owns this coroutine, which would leak at shutdown if it also owned the chunk.
   const Result<void> sealed = co_await AwaitCallback<void>(
       [&](auto resume) { std::exchange(*writer, nullptr)->Seal(std::move(resume)); });

@@ -67,6 +67,10 @@ ChunkService::ChunkService(Executor& executor, Dispatcher& dispatcher, RequestAd
   });
 }
 
+void ChunkService::ForgetDisk(const ServedDisk& disk) {
+  std::erase_if(uploads_, [&](const auto& entry) { return entry.second.disk == &disk; });
+}
+
 Result<ServedDisk*> ChunkService::FindDisk(DiskId id, const FileSystemIdentity& sender) const {
   Result<ServedDisk*> disk = find_disk_(id);
   FAIRFS_RETURN_IF_ERROR(disk);
@@ -103,7 +107,8 @@ Result<EmptyReply> ChunkService::CreateChunk(const CreateChunkRequest& request) 
   Result<std::unique_ptr<ChunkWriter>> writer =
       GetChunks(**disk).CreateChunk(request.description, request.job, request.stream);
   FAIRFS_RETURN_IF_ERROR(writer);
-  uploads_[request.target] = {request.description.id, request.job, std::move(*writer), executor_.GetTime()};
+  uploads_[request.target] = {*disk,       request.description.id, request.description.file,
+                              request.job, std::move(*writer),     executor_.GetTime()};
   return EmptyReply();
 }
 
@@ -137,10 +142,11 @@ void ChunkService::WriteChunk(WriteChunkRequest request, Buffer payload,
   disk->queue().RecordArrival(tag, /*is_write=*/true, size);
   upload->writer->WritePiece(
       request.offset, std::move(payload), std::move(request.checksums),
-      [this, disk = disk, target = request.target, offset = request.offset, hash, tag, size,
-       start_time = executor_.GetTime(), done = std::move(done)](Result<void> result) mutable {
+      [this, disk = disk, target = request.target, offset = request.offset, file = upload->file, hash, tag,
+       size, start_time = executor_.GetTime(), done = std::move(done)](Result<void> result) mutable {
         ServiceReceipt receipt{.cost = size, .queue_time = executor_.GetTime() - start_time};
-        admitter_.FinishRequest(*disk, tag, /*is_write=*/true, size, start_time, result ? &receipt : nullptr);
+        admitter_.FinishRequest(*disk, tag, file, /*is_write=*/true, size, start_time,
+                                result ? &receipt : nullptr);
         upload_queue_.RecordPiece(tag.job, target, offset, size);
         if (!result) return done(ForwardError(result));
         if (const auto entry = uploads_.find(target); entry != uploads_.end())

@@ -17,12 +17,17 @@ class ChunkService {
   // Returns the disk if it is online.
   using DiskFinder = std::function<Result<ServedDisk*>(DiskId)>;
 
-  // The arguments and the disks must outlive this object.
+  // The arguments must outlive this object.
   ChunkService(Executor& executor, Dispatcher& dispatcher, RequestAdmitter& admitter, DiskFinder find_disk);
+
+  // Ends the uploads to `disk`. Must precede its destruction.
+  void ForgetDisk(const ServedDisk& disk);
 
  private:
   struct Upload {
+    const ServedDisk* disk = nullptr;
     ChunkId chunk;
+    FileId file;
     JobId job;
     std::unique_ptr<ChunkWriter> writer;
     TimePoint request_time;             // Of the latest one.

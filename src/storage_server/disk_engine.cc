@@ -141,6 +141,9 @@ void DiskEngine::ScheduleAppend(JobId job_id, uint64_t size, Task append) {
   write->arrival_time = executor_.GetTime();
   write->size = std::max(size, kMinWriteSize);
   write->append = std::move(append);
+  // The queue would otherwise extrapolate from this job's tiny records, which cost a seek each. An index
+  // checkpoint would count as seconds of work, and close admission to all jobs.
+  if (job_id == kUrgentJob) fair_queue_.RecordArrival({.job = job_id}, /*is_write=*/true, write->size);
   JobState& job = GetJob(job_id);
   writer_.Submit(job, std::move(write));
   UpdateBacklog(job);

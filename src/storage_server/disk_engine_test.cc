@@ -259,6 +259,18 @@ TEST_F(DiskEngineTest, SmallReadPreemptsTheBulkReadsOfTheCleaner) {
   EXPECT_TRUE(executor_->RunUntil([&] { return pending_count == 0; }));
 }
 
+TEST_F(DiskEngineTest, IndexCheckpointAfterTinyUrgentRecordsDoesNotFillTheQueue) {
+  WriteUnits(kObject, 0, 256);
+  for (uint64_t index = 0; index < 10; ++index) {
+    ExpectData(kObject, index * kMiB, 4 * kKiB);  // So each record costs a seek.
+    engine().SubmitWrite({.job = kUrgentJob}, /*is_replica=*/false, AcknowledgeLossRecord{}, Buffer(),
+                         [](const Result<ServiceReceipt>& receipt) { EXPECT_TRUE(receipt); });
+    executor_->RunFor(200ms);
+  }
+  engine().ScheduleAppend(kUrgentJob, kMiB, [] {});
+  EXPECT_LT(disk_->fair_queue().GetQueuedSeconds(), 0.05);
+}
+
 TEST_F(DiskEngineTest, SmallReadBehindReturnSeekWaitsForNoWholeSlice) {
   WriteUnits(kObject, 0, 256);
   for (uint64_t index = 0; index < 64; ++index) {

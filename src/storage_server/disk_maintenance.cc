@@ -148,12 +148,13 @@ void DiskMaintenance::CollectOrphans() {
       request.files.push_back(summary.object.file);
   }
   if (request.files.empty()) return;
-  leader_.Send(request, kOrphanScanInterval / 10, [this](Result<FindDeletedFilesReply> reply) {
+  auto delete_files = [this](Result<FindDeletedFilesReply> reply) {
     if (!reply || reply->files.empty()) return;
     disk_.storage.SubmitWrite({.job = kCleanJob}, /*is_replica=*/false,
                               DeleteFilesRecord{std::move(reply->files)}, Buffer(),
                               [](const Result<ServiceReceipt>&) {});
-  });
+  };
+  leader_.Send(request, kOrphanScanInterval / 10, lifetime_.Guard(delete_files));
 }
 
 }  // namespace fairfs

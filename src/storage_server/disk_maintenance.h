@@ -50,6 +50,7 @@ class DiskMaintenance {
   uint64_t scrub_offset_ = 0;  // In the object at `scrub_cursor_`.
   ObjectId orphan_cursor_;
   std::map<GroupId, Restore> restores_;
+  Lifetime lifetime_;  // `leader_` belongs to the shard, which outlives a closed disk.
 };
 
 }  // namespace fairfs

@@ -25,6 +25,7 @@ class EngineFixture {
   }
 
   ModelledDevice& device() { return device_; }
+  FairQueue& fair_queue() { return fair_queue_; }
   DiskEngine& engine() { return *engine_; }
 
   // Builds the record of a write of `payload` at `offset`.

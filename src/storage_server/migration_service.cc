@@ -13,13 +13,19 @@ bool IsPrimary(const DiskContext& disk, GroupId id) {
   return group != nullptr && group->members.front().disk == disk.disk;
 }
 
-void ScanObjects(const DiskContext& disk, ObjectId first, InspectDiskReply& reply) {
+bool MayBeSmallFile(const Store& store, const ObjectSummary& summary) {
+  return summary.data_end < kFirstSegmentSize && !store.FindEviction(summary.object, /*offset=*/0);
+}
+
+void ScanObjects(const DiskContext& disk, const InspectDiskRequest& request, InspectDiskReply& reply) {
+  const ObjectId first = request.first_object.value_or(ObjectId());
   size_t remaining_count = kMaxScannedObjectCount;
   for (const GroupId group : disk.GetStore().ListGroups()) {
     if (group < first.group || !IsPrimary(disk, group)) continue;
     for (const ObjectSummary& summary :
          disk.GetStore().ListObjects(std::max(first, ObjectId{group}), remaining_count)) {
-      if (summary.data_bytes != 0) reply.scanned_objects.push_back(summary);
+      if (summary.data_bytes != 0 && !(request.omits_small_files && MayBeSmallFile(disk.GetStore(), summary)))
+        reply.scanned_objects.push_back(summary);
       if (--remaining_count != 0 && reply.scanned_objects.size() < kMaxInspectedObjectCount) continue;
       reply.next_object = GetSuccessor(summary.object);
       return;
@@ -39,7 +45,7 @@ InspectDiskReply InspectDisk(const DiskContext& disk, InspectDiskRequest request
     if (summary && summary->data_bytes != 0 && IsPrimary(disk, object.group))
       reply.objects.push_back(*summary);
   }
-  if (request.first_object) ScanObjects(disk, *request.first_object, reply);
+  if (request.first_object) ScanObjects(disk, request, reply);
   return reply;
 }
 

@@ -21,10 +21,11 @@ MonitoredDevice::MonitoredDevice(Executor& executor, BlockDevice& device)
 template <typename T>
 Callback<T> MonitoredDevice::TrackOperation(Callback<T> done) {
   ++operation_counts_[tick_];
-  return lifetime_.Guard([this, start_tick = tick_, done = std::move(done)](Result<T> result) mutable {
-    --operation_counts_.at(start_tick);
-    done(std::move(result));
-  });
+  return lifetime_.Guard(
+      [this, start_tick = tick_, token = operation_token_, done = std::move(done)](Result<T> result) mutable {
+        --operation_counts_.at(start_tick);
+        done(std::move(result));
+      });
 }
 
 template <typename T>

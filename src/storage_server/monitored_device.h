@@ -24,6 +24,9 @@ class MonitoredDevice final : public BlockDevice {
   // later operations fail.
   const std::optional<Error>& failure() const { return failure_; }
 
+  // Expires once this object is destroyed and `device` has completed all of its operations.
+  std::weak_ptr<void> GetOperationToken() const { return operation_token_; }
+
   uint64_t GetSize() const override { return device_.GetSize(); }
   bool IsTailBlank() const override { return device_.IsTailBlank(); }
   void Read(uint64_t offset, uint64_t length, Callback<Buffer> done) override;
@@ -48,6 +51,7 @@ class MonitoredDevice final : public BlockDevice {
   absl::btree_map<uint64_t, uint32_t> operation_counts_;  // In progress, by the tick of their start.
   uint32_t waiting_read_count_ = 0;                       // Reads that wait for a probe to succeed.
   std::optional<Error> failure_;
+  const std::shared_ptr<void> operation_token_ = std::make_shared<char>();
   Lifetime lifetime_;
 };
 

@@ -10,9 +10,8 @@ constexpr Duration kWindowTimeout = 10s;
 
 }  // namespace
 
-RequestAdmitter::RequestAdmitter(Executor& executor, Transport& transport, RequestRecorder& recorder,
-                                 bool paces_writes)
-    : executor_(executor), transport_(transport), recorder_(recorder) {
+RequestAdmitter::RequestAdmitter(Executor& executor, RequestRecorder& recorder, bool paces_writes)
+    : executor_(executor), recorder_(recorder) {
   if (paces_writes) pacer_.emplace(executor_);
   executor_.SchedulePeriodically(kWindowTimeout, [this] {
     absl::erase_if(windows_, [now = executor_.GetTime()](const auto& entry) {
@@ -21,30 +20,35 @@ RequestAdmitter::RequestAdmitter(Executor& executor, Transport& transport, Reque
   });
 }
 
+void RequestAdmitter::ForgetDisk(const ServedDisk& disk) {
+  if (pacer_) pacer_->ForgetDisk(disk);
+}
+
 void RequestAdmitter::CopyWindow::Decay(TimePoint now) {
   quick_bytes *= ComputeDecay(now - std::exchange(update_time, now), kQuickWriteTime);
 }
 
-void RequestAdmitter::FinishRequest(ServedDisk& disk, const RequestTag& tag, bool is_write, uint64_t size,
-                                    TimePoint admission_time, ServiceReceipt* receipt) {
+void RequestAdmitter::FinishRequest(ServedDisk& disk, const RequestTag& tag, FileId file, bool is_write,
+                                    uint64_t size, TimePoint admission_time, ServiceReceipt* receipt) {
   const uint64_t window_bytes = disk.admission().Release(tag, is_write, size);
   if (receipt == nullptr) return;
   receipt->window_bytes = window_bytes;
   receipt->min_latency = disk.queue().GetMinLatency(tag.job);
   receipt->is_bottleneck = !is_write && disk.queue().IsBottleneck(tag.job);
   recorder_.RecordRequest(tag.job, size, tag.client_wait, admission_time, *receipt);
+  load_meter_.RecordRequest(tag, file, size);
 }
 
-ReplyCallback<ReadRequest> RequestAdmitter::BeginRead(ServedDisk& disk, const RequestTag& tag, uint64_t size,
-                                                      ReplyCallback<ReadRequest> done) {
+ReplyCallback<ReadRequest> RequestAdmitter::BeginRead(ServedDisk& disk, const RequestTag& tag, FileId file,
+                                                      uint64_t size, ReplyCallback<ReadRequest> done) {
   if (auto deferral = disk.admission().Admit(tag, /*is_write=*/false, size)) {
     deferral->is_bottleneck = disk.queue().IsBottleneck(tag.job);
     done(WithPayload<ReadReply>{{.receipt = *deferral}});
     return nullptr;
   }
-  return [this, &disk, tag, size, admission_time = executor_.GetTime(),
+  return [this, &disk, tag, file, size, admission_time = executor_.GetTime(),
           done = std::move(done)](Result<WithPayload<ReadReply>> reply) mutable {
-    FinishRequest(disk, tag, /*is_write=*/false, size, admission_time,
+    FinishRequest(disk, tag, file, /*is_write=*/false, size, admission_time,
                   reply ? &reply->body.receipt : nullptr);
     done(std::move(reply));
   };
@@ -52,7 +56,8 @@ ReplyCallback<ReadRequest> RequestAdmitter::BeginRead(ServedDisk& disk, const Re
 
 void RequestAdmitter::AdmitRead(ServedDisk& disk, GroupReplica& replica, const ReadRequest& request,
                                 ReplyCallback<ReadRequest> done) {
-  if (auto reply = BeginRead(disk, request.tag, std::min(request.length, kMaxStripeUnit), std::move(done)))
+  if (auto reply = BeginRead(disk, request.tag, request.target.object.file,
+                             std::min(request.length, kMaxStripeUnit), std::move(done)))
     replica.Read(request, std::move(reply));
 }
 
@@ -60,7 +65,7 @@ void RequestAdmitter::AdmitRead(ServedDisk& disk, GroupReplica& replica, const R
                                 ReplyCallback<ReadExtentsRequest> done) {
   const Result<uint32_t> size = ComputePayloadLength(request);
   if (!size) return done(ForwardError(size));
-  if (auto reply = BeginRead(disk, request.tag, *size, std::move(done)))
+  if (auto reply = BeginRead(disk, request.tag, request.target.object.file, *size, std::move(done)))
     replica.ReadExtents(request, std::move(reply));
 }
 
@@ -77,7 +82,7 @@ void RequestAdmitter::AdmitWrite(ServedDisk& disk, GroupReplica& replica, WriteR
     return StartWrite(disk, replica, secondary, std::move(request), std::move(payload), std::move(done));
 
   const AdmitCopyRequest question{secondary, request.tag, static_cast<uint32_t>(payload.size())};
-  SendRequest(transport_, group.GetAddress(secondary), question, kQuickWriteTime,
+  SendRequest(group.disk.transport, group.GetAddress(secondary), question, kQuickWriteTime,
               [this, &disk, replica = replica.shared_from_this(), secondary, request = std::move(request),
                payload = std::move(payload), done = std::move(done)](Result<ServiceReceipt> receipt) mutable {
                 if (!receipt || receipt->is_admitted)
@@ -94,22 +99,23 @@ void RequestAdmitter::StartWrite(ServedDisk& disk, GroupReplica& replica, DiskId
   const RequestTag tag = request.tag;
   const ObjectId object = request.target.object;
   windows_[{tag.job, secondary}].pending_bytes += size;
-  replica.Write(
-      std::move(request), std::move(payload),
-      [this, &disk, secondary, tag, object, size, admission_time = executor_.GetTime(),
-       done = std::move(done)](Result<WriteReply> reply) mutable {
-        const TimePoint now = executor_.GetTime();
-        CopyWindow& window = windows_[{tag.job, secondary}];
-        window.Decay(now);
-        window.pending_bytes -= size;
-        if (reply && now - admission_time < kQuickWriteTime) window.quick_bytes += size;
-        FinishRequest(disk, tag, /*is_write=*/true, size, admission_time, reply ? &reply->receipt : nullptr);
-        if (!reply) return done(ForwardError(reply));
-        if (!pacer_) return done(WithPayload<WriteReply>{*reply});
-        pacer_->PaceReply(disk, tag.job, object, size, [reply = *reply, done = std::move(done)]() mutable {
-          done(WithPayload<WriteReply>{reply});
-        });
-      });
+  replica.Write(std::move(request), std::move(payload),
+                [this, &disk, secondary, tag, object, size, admission_time = executor_.GetTime(),
+                 done = std::move(done)](Result<WriteReply> reply) mutable {
+                  const TimePoint now = executor_.GetTime();
+                  CopyWindow& window = windows_[{tag.job, secondary}];
+                  window.Decay(now);
+                  window.pending_bytes -= size;
+                  if (reply && now - admission_time < kQuickWriteTime) window.quick_bytes += size;
+                  FinishRequest(disk, tag, object.file, /*is_write=*/true, size, admission_time,
+                                reply ? &reply->receipt : nullptr);
+                  if (!reply) return done(ForwardError(reply));
+                  if (!pacer_) return done(WithPayload<WriteReply>{*reply});
+                  pacer_->PaceReply(disk, tag.job, object, size,
+                                    [reply = *reply, done = std::move(done)]() mutable {
+                                      done(WithPayload<WriteReply>{reply});
+                                    });
+                });
 }
 
 }  // namespace fairfs

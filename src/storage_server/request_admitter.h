@@ -4,6 +4,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "rpc/typed_rpc.h"
+#include "storage_server/load_meter.h"
 #include "storage_server/request_recorder.h"
 #include "storage_server/served_disk.h"
 #include "storage_server/write_pacer.h"
@@ -27,7 +28,7 @@ struct AdmitCopyRequest {
 class RequestAdmitter {
  public:
   // The arguments must outlive this object.
-  RequestAdmitter(Executor& executor, Transport& transport, RequestRecorder& recorder, bool paces_writes);
+  RequestAdmitter(Executor& executor, RequestRecorder& recorder, bool paces_writes);
 
   // These pass the request to `replica`, or reply that it is deferred.
   void AdmitRead(ServedDisk& disk, GroupReplica& replica, const ReadRequest& request,
@@ -37,8 +38,12 @@ class RequestAdmitter {
   void AdmitWrite(ServedDisk& disk, GroupReplica& replica, WriteRequest request, Buffer payload,
                   ReplyCallback<WriteRequest> done);
   // Releases an admitted request. Unless `receipt` is null, as after a failure, completes and records it.
-  void FinishRequest(ServedDisk& disk, const RequestTag& tag, bool is_write, uint64_t size,
+  void FinishRequest(ServedDisk& disk, const RequestTag& tag, FileId file, bool is_write, uint64_t size,
                      TimePoint admission_time, ServiceReceipt* receipt);
+  // Must precede the destruction of `disk`.
+  void ForgetDisk(const ServedDisk& disk);
+
+  LoadMeter& load_meter() { return load_meter_; }
 
  private:
   // The writes of one job that have one disk as their secondary.
@@ -51,14 +56,14 @@ class RequestAdmitter {
   };
 
   // Returns the callback for the replica's reply, or null if it has replied that the read is deferred.
-  ReplyCallback<ReadRequest> BeginRead(ServedDisk& disk, const RequestTag& tag, uint64_t size,
+  ReplyCallback<ReadRequest> BeginRead(ServedDisk& disk, const RequestTag& tag, FileId file, uint64_t size,
                                        ReplyCallback<ReadRequest> done);
   void StartWrite(ServedDisk& disk, GroupReplica& replica, DiskId secondary, WriteRequest request,
                   Buffer payload, ReplyCallback<WriteRequest> done);
 
   Executor& executor_;
-  Transport& transport_;
   RequestRecorder& recorder_;
+  LoadMeter load_meter_{executor_};
   std::optional<WritePacer> pacer_;
   absl::node_hash_map<std::pair<JobId, DiskId>, CopyWindow> windows_;
 };

@@ -5,13 +5,13 @@
 #include <algorithm>
 
 #include "replication/attachment.h"
+#include "store/format.h"
 
 namespace fairfs {
 
 ServedDisk::ServedDisk(Executor& executor, Transport& transport, LeaderClient& leader, const ClusterMap& map,
                        ShardDisk disk, const DiskOptions& options, Task on_slowdown)
-    : executor_(executor),
-      transport_(transport),
+    : scope_(executor, transport),
       leader_(leader),
       map_(map),
       disk_(std::move(disk)),
@@ -20,21 +20,56 @@ ServedDisk::ServedDisk(Executor& executor, Transport& transport, LeaderClient& l
       on_slowdown_(std::move(on_slowdown)),
       start_time_(executor.GetTime()),
       incarnation_(executor.GenerateRandom() | 1),
-      device_(executor, *disk_.device),
-      queue_(executor, options.scheduler),
-      admission_(executor, queue_) {
-  Store::Open(executor, device_, options.store,
-              [this, engine_options = options.engine](Result<std::unique_ptr<Store>> store) {
-                HandleOpenedStore(std::move(store), engine_options);
+      device_(executor_, *disk_.device),
+      queue_(executor_, options.scheduler),
+      admission_(executor_, queue_) {
+  OpenStore(options.store, options.engine);
+}
+
+Coroutine ServedDisk::OpenStore(StoreOptions store_options, DiskEngineOptions engine_options) {
+  // Store::Open writes to the disk, so the uuid is checked before it as well.
+  Result<void> checked;
+  for (uint32_t index = 0; disk_.expected_uuid != 0 && index < store::kSuperblockCount; ++index) {
+    const Result<Buffer> block = co_await AwaitCallback<Buffer>([&](Callback<Buffer> resume) {
+      device_.Read(index * BlockDevice::kBlockSize, BlockDevice::kBlockSize, std::move(resume));
+    });
+    if (!block) {
+      checked = ForwardError(block);
+      continue;
+    }
+    const Result<store::Superblock> superblock = store::DecodeSuperblock(block->view(), device_.GetSize());
+    checked = CheckUuid(superblock ? superblock->uuid : 0);
+    if (superblock) break;
+  }
+  if (!checked) co_return GoOffline(checked.error());
+  Store::Open(executor_, device_, store_options,
+              [this, engine_options](Result<std::unique_ptr<Store>> store) {
+                if (failure_) return;
+                if (!store) return GoOffline(store.error());
+                if (const Result<void> known = CheckUuid((*store)->GetUuid()); !known)
+                  return GoOffline(known.error());
+                store_ = std::move(*store);
+                engine_ = std::make_unique<DiskEngine>(executor_, device_, *store_, queue_, engine_options);
+                engine_->SetSlowdownHandler([this] { executor_.Post([this] { on_slowdown_(); }); });
+                opened_sequence_ = store_->GetRecordSequence();
+                if (disk_.on_state_change) disk_.on_state_change(store_->GetUuid());
               });
 }
 
-void ServedDisk::HandleOpenedStore(Result<std::unique_ptr<Store>> store, const DiskEngineOptions& options) {
-  if (!store) return GoOffline(store.error());
-  store_ = std::move(*store);
-  engine_ = std::make_unique<DiskEngine>(executor_, device_, *store_, queue_, options);
-  engine_->SetSlowdownHandler([this] { executor_.Post([this] { on_slowdown_(); }); });
-  opened_sequence_ = store_->GetRecordSequence();
+Result<void> ServedDisk::CheckUuid(uint64_t uuid) const {
+  if (disk_.expected_uuid == 0 || uuid == disk_.expected_uuid) return {};
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      "the device has {}, and the disk that failed has uuid {:x}; restart the server to replace it",
+      uuid == 0 ? "no valid superblock" : fmt::format("uuid {:x}", uuid), disk_.expected_uuid);
+}
+
+void ServedDisk::RunInBackground(Task work, Task done) {
+  ++background_task_count_;
+  run_in_background_(std::move(work), [this, done = std::move(done)]() mutable {
+    --background_task_count_;
+    done();
+  });
 }
 
 const DiskInfo* ServedDisk::FindInMap() const {
@@ -104,8 +139,8 @@ void ServedDisk::HandleMapChange() {
   queue_.SetPool(info->pool);
   replicas_->context().flash_shares.SetCallbacks([this](JobId job) { return queue_.GetJobWeight(job); },
                                                  [this] { executor_.Post([this] { on_slowdown_(); }); });
-  chunk_maintenance_ =
-      std::make_unique<ChunkMaintenance>(replicas_->context(), leader_, scrub_period_, run_in_background_);
+  chunk_maintenance_ = std::make_unique<ChunkMaintenance>(
+      replicas_->context(), leader_, scrub_period_, std::bind_front(&ServedDisk::RunInBackground, this));
   maintenance_ =
       std::make_unique<DiskMaintenance>(*replicas_, leader_, *engine_, *chunk_maintenance_, scrub_period_);
   if (store_->HasLostRecords()) {
@@ -177,10 +212,12 @@ void ServedDisk::CheckHealth() {
 }
 
 void ServedDisk::GoOffline(Error error) {
+  if (failure_) return;
   spdlog::error("the disk in slot {} is offline: {}", disk_.slot, error.message);
   failure_ = std::move(error);
   if (replicas_) replicas_->Shutdown();
   if (chunk_maintenance_) chunk_maintenance_->Stop();
+  if (disk_.on_state_change) disk_.on_state_change(tl::unexpected(*failure_));
 }
 
 void ServedDisk::HandleChunkError(const ChunkId& chunk, const Error& error) {

@@ -1,6 +1,7 @@
 // One disk of a storage shard, from its device up to its replicas.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -9,6 +10,7 @@
 #include "replication/group_inventory.h"
 #include "replication/replica_set.h"
 #include "scheduler/admission_controller.h"
+#include "storage_server/callback_scope.h"
 #include "storage_server/chunk_maintenance.h"
 #include "storage_server/disk_engine.h"
 #include "storage_server/disk_maintenance.h"
@@ -22,6 +24,10 @@ struct ShardDisk {
   std::string pool;  // See DiskReport.
   bool is_flash = false;
   uint32_t partition_count = 1;
+  // Unless it is zero, a disk with another uuid or without one is neither formatted nor changed.
+  uint64_t expected_uuid = 0;
+  // Receives the uuid once the store is open, and the error once the disk is offline. May be null.
+  std::function<void(const Result<uint64_t>&)> on_state_change;
 };
 
 struct DiskOptions {
@@ -35,7 +41,8 @@ struct DiskOptions {
   };
 };
 
-// Opens its store, waits until the cluster map has its incarnation, and then serves until it fails.
+// Opens its store, waits until the cluster map has its incarnation, and then serves until it fails. It may
+// be destroyed while the executor runs, unless HasBackgroundWork. Its requests then stay unanswered.
 class ServedDisk {
  public:
   // The references must outlive this object. `map` may change; HandleMapChange reports that.
@@ -55,11 +62,16 @@ class ServedDisk {
   // Fails if the store is open and does not belong to the map's file system. It is then neither served nor
   // changed.
   Result<void> CheckIdentity() const;
+  // Has no effect on a disk that is offline.
   void GoOffline(Error error);
   // Starts the repair of a chunk whose read has failed with `error`, if that means damage.
   void HandleChunkError(const ChunkId& chunk, const Error& error);
   // See SlotStatistics::damaged_object_count.
   uint64_t CountDamagedObjects() const;
+
+  bool HasBackgroundWork() const { return background_task_count_ != 0; }
+  // See MonitoredDevice.
+  std::weak_ptr<void> GetOperationToken() const { return device_.GetOperationToken(); }
 
   uint32_t slot() const { return disk_.slot; }
   bool is_flash() const { return disk_.is_flash; }
@@ -76,14 +88,17 @@ class ServedDisk {
   MemberRepairer& chunk_repairer() { return chunk_maintenance_->repairer(); }
 
  private:
-  void HandleOpenedStore(Result<std::unique_ptr<Store>> store, const DiskEngineOptions& options);
+  Coroutine OpenStore(StoreOptions store_options, DiskEngineOptions engine_options);
+  Result<void> CheckUuid(uint64_t uuid) const;
+  void RunInBackground(Task work, Task done);
   const DiskInfo* FindInMap() const;
   FileSystemIdentity GetFileSystem() const;
   void JoinFileSystem();
   void CheckHealth();
 
-  Executor& executor_;
-  Transport& transport_;
+  CallbackScope scope_;
+  Executor& executor_ = scope_;
+  Transport& transport_ = scope_;
   LeaderClient& leader_;
   const ClusterMap& map_;
   const ShardDisk disk_;
@@ -95,6 +110,7 @@ class ServedDisk {
   uint64_t opened_sequence_ = 0;
   GroupInventory inventory_;
   uint64_t report_count_ = 0;
+  uint32_t background_task_count_ = 0;
   bool is_joining_ = false;
   TimePoint next_mark_time_;
   std::optional<Error> failure_;

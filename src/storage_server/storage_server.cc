@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <set>
 #include <thread>
 
 #include "common/shard_assignment.h"
@@ -15,13 +16,13 @@
 #include "security/process_identity.h"
 #include "storage_server/disk_opener.h"
 #include "storage_server/disk_options.h"
+#include "storage_server/disk_supervisor.h"
 #include "storage_server/idle_policy.h"
 #include "storage_server/storage_shard.h"
 
 namespace fairfs {
 namespace {
 
-constexpr Duration kOpenCheckInterval = 100ms;
 constexpr size_t kDecoderCountPerShard = 2;  // Each rebuilds about 300 MB/s of 8+2.
 // Covers the payloads of a burst of writes.
 constexpr size_t kInitialReservePerShard = 48 * kMiB;
@@ -58,15 +59,30 @@ class StorageServer {
   const std::vector<Address>& restart_addresses() const { return restart_addresses_; }
 
  private:
+  struct OpenDevice {
+    DiskOpener::DeviceFactory factory;  // Keeps the file open.
+    std::unique_ptr<BlockDevice> device;
+  };
+
   struct ShardThread {
     std::unique_ptr<EventLoop> loop = EventLoop::Create();
-    std::function<void(ShardDisk, const DiskOpener::DeviceFactory&)> add_disk;  // Valid while `loop` runs.
+    // These are valid while `loop` runs.
+    StorageShard* shard = nullptr;
+    std::map<uint32_t, OpenDevice>* devices = nullptr;  // By slot.
+  };
+
+  // Belongs to the thread of the shard that has the disk's first partition.
+  struct ConfiguredDisk {
+    uint32_t index = 0;
+    std::optional<DiskSupervisor> supervisor;
+    std::optional<DiskOpener> opener;
+    std::vector<DiskOpener::DeviceFactory> factories;  // Until their partitions start.
   };
 
   void RunShard(uint32_t index) {
     pthread_setname_np(pthread_self(), fmt::format("shard-{}", index).c_str());
     EventLoop& loop = *shard_threads_[index].loop;
-    std::vector<std::unique_ptr<BlockDevice>> devices;
+    std::map<uint32_t, OpenDevice> devices;
     const std::unique_ptr<Transport> transport = loop.CreateTransport(identity_.transport_options);
     DiskOptions disk_options = BuildDiskOptions(config_.scheduler);
     disk_options.scrub_period = ConvertFromSeconds(config_.scrub_period_days * ConvertToSeconds(24h));
@@ -93,63 +109,102 @@ class StorageServer {
       main_loop_->PostFromAnyThread([this, error = started.error()] { StopWithError(error); });
       return;
     }
-    shard_threads_[index].add_disk = [&](ShardDisk disk, const DiskOpener::DeviceFactory& create_device) {
-      disk.device = devices.emplace_back(create_device(loop)).get();
-      const uint32_t partition_count = disk.partition_count;
-      WatchOpening(loop, shard.AddDisk(std::move(disk)), partition_count);
-    };
-    std::deque<DiskOpener> openers;
+    shard_threads_[index].shard = &shard;
+    shard_threads_[index].devices = &devices;
+    std::deque<ConfiguredDisk> disks;
     for (const uint32_t slot : shard_slots_[index]) {
       if (GetPartitionIndex(slot) != 0) continue;
-      const auto on_opened = std::bind_front(&StorageServer::DistributePartitions, this, slot);
-      const auto on_failure = [&, slot](const Error& error, bool is_final) {
-        shard.SetOpenFailure(slot, error.message);
-        if (is_final) return ReportOpenFailure(slot, /*partition_count=*/1, error);
-        spdlog::warn("{}; retrying", error.message);
-      };
+      ConfiguredDisk& disk = disks.emplace_back();
+      disk.index = slot;
+      disk.supervisor.emplace(
+          loop, DiskSupervisor::Actions{fmt::format("disk {} ({})", slot, server_.disks[slot].path),
+                                        [this, &disk] { OpenDisk(disk); },
+                                        std::bind_front(&StorageServer::StartPartition, this, std::ref(disk)),
+                                        std::bind_front(&StorageServer::ClosePartition, this, slot)});
       shard.SetOpenFailure(slot, "it is being opened");
-      openers.emplace_back(loop, server_.disks[slot], DiskOpener::Callbacks{on_opened, on_failure});
+      OpenDisk(disk);
     }
     loop.SetIdlePolicy([&] { return ChooseIdlePolicy(shard.disks(), loop.GetTime()); });
     loop.Run();
     decoders.Stop();
   }
 
-  // The disk's label may list more or fewer partitions than the cluster file plans for. Thread-safe.
-  void DistributePartitions(uint32_t disk_index, std::vector<DiskOpener::DeviceFactory> factories) {
-    const DiskConfig& config = server_.disks[disk_index];
-    const auto count = static_cast<uint32_t>(factories.size());
-    for (uint32_t index = 0; index < count; ++index) {
-      const uint32_t planned_slot = MakeSlot(disk_index, index % GetPartitionCount(config));
-      const auto slots = std::ranges::find_if(shard_slots_, [&](const auto& candidate) {
-        return std::ranges::count(candidate, planned_slot) != 0;
-      });
-      ShardThread& thread = shard_threads_[slots - shard_slots_.begin()];
-      const ShardDisk disk{MakeSlot(disk_index, index), nullptr, config.pool, IsFlashDisk(config), count};
-      thread.loop->PostFromAnyThread(
-          [&thread, disk, factory = std::move(factories[index])] { thread.add_disk(disk, factory); });
-    }
+  // The disk's label may list more or fewer partitions than the cluster file plans for.
+  ShardThread& GetShardThread(uint32_t disk_index, uint32_t partition_index) {
+    const uint32_t planned_slot =
+        MakeSlot(disk_index, partition_index % GetPartitionCount(server_.disks[disk_index]));
+    const auto slots = std::ranges::find_if(shard_slots_, [&](const auto& candidate) {
+      return std::ranges::count(candidate, planned_slot) != 0;
+    });
+    return shard_threads_[slots - shard_slots_.begin()];
   }
 
-  void WatchOpening(EventLoop& loop, ServedDisk& disk, uint32_t partition_count) {
-    if (disk.engine() != nullptr) return;
-    if (const std::optional<Error>& failure = disk.failure()) {
-      ReportOpenFailure(disk.slot(), partition_count, *failure);
-    } else {
-      loop.ScheduleAfter(kOpenCheckInterval, [this, &loop, &disk, partition_count] {
-        WatchOpening(loop, disk, partition_count);
-      });
-    }
+  void OpenDisk(ConfiguredDisk& disk) {
+    ShardThread& thread = GetShardThread(disk.index, 0);
+    const auto on_opened = [&disk](std::vector<DiskOpener::DeviceFactory> factories) {
+      disk.factories = std::move(factories);
+      disk.supervisor->HandleOpenedDisk(static_cast<uint32_t>(disk.factories.size()));
+    };
+    const auto on_failure = [this, &thread, slot = disk.index](const Error& error, bool is_final) {
+      thread.shard->SetOpenFailure(slot, error.message);
+      if (is_final) return ReportFirstOpening(slot, /*partition_count=*/1, tl::unexpected(error));
+      spdlog::warn("{}; retrying", error.message);
+    };
+    disk.opener.emplace(*thread.loop, server_.disks[disk.index], disk.supervisor->partition_count(),
+                        DiskOpener::Callbacks{on_opened, on_failure});
   }
 
-  // Thread-safe.
-  void ReportOpenFailure(uint32_t slot, uint32_t partition_count, Error error) {
-    const uint32_t disk_index = GetDiskIndex(slot);
-    error.message = fmt::format("cannot open disk {} ({}): {}", disk_index, server_.disks[disk_index].path,
-                                error.message);
-    main_loop_->PostFromAnyThread([this, disk_index, partition_count, error = std::move(error)] {
-      if (++failed_partition_counts_[disk_index] == partition_count &&
-          ++failed_disk_count_ == server_.disks.size()) {
+  void StartPartition(ConfiguredDisk& disk, uint32_t index, uint64_t expected_uuid) {
+    const DiskConfig& config = server_.disks[disk.index];
+    const uint32_t slot = MakeSlot(disk.index, index);
+    const uint32_t count = disk.supervisor->partition_count();
+    ShardDisk partition{slot, nullptr, config.pool, IsFlashDisk(config), count, expected_uuid};
+    partition.on_state_change = [this, &disk, slot, count,
+                                 is_first = expected_uuid == 0](const Result<uint64_t>& uuid) mutable {
+      if (std::exchange(is_first, false)) ReportFirstOpening(slot, count, uuid);
+      GetShardThread(GetDiskIndex(slot), 0).loop->PostFromAnyThread([&disk, slot, uuid] {
+        disk.supervisor->HandleState(GetPartitionIndex(slot), uuid);
+      });
+    };
+    ShardThread& thread = GetShardThread(disk.index, index);
+    thread.loop->PostFromAnyThread([&thread, partition = std::move(partition),
+                                    factory = std::exchange(disk.factories[index], nullptr)]() mutable {
+      OpenDevice& opened = (*thread.devices)[partition.slot];
+      opened.device = factory(*thread.loop);
+      opened.factory = std::exchange(factory, nullptr);
+      partition.device = opened.device.get();
+      thread.shard->AddDisk(std::move(partition));
+    });
+  }
+
+  void ClosePartition(uint32_t disk_index, uint32_t index, Task done) {
+    const uint32_t slot = MakeSlot(disk_index, index);
+    ShardThread& thread = GetShardThread(disk_index, index);
+    auto close_device = [this, &thread, slot, done = std::move(done)]() mutable {
+      OpenDevice closed = std::move(thread.devices->extract(slot).mapped());
+      closed.device.reset();
+      closers_.Post(
+          [this, slot, factory = std::exchange(closed.factory, nullptr), done = std::move(done)]() mutable {
+            factory = nullptr;
+            GetShardThread(GetDiskIndex(slot), 0).loop->PostFromAnyThread(std::move(done));
+          });
+    };
+    thread.loop->PostFromAnyThread([&thread, slot, close_device = std::move(close_device)]() mutable {
+      thread.shard->CloseDisk(slot, std::move(close_device));
+    });
+  }
+
+  // Stops the server if it has opened no store and every disk has failed. Thread-safe.
+  void ReportFirstOpening(uint32_t slot, uint32_t partition_count, Result<uint64_t> uuid) {
+    main_loop_->PostFromAnyThread([this, slot, partition_count, uuid = std::move(uuid)] {
+      has_opened_store_ |= uuid.has_value();
+      if (uuid) return;
+      const uint32_t disk_index = GetDiskIndex(slot);
+      const Error error{uuid.error().code, fmt::format("cannot open disk {} ({}): {}", disk_index,
+                                                       server_.disks[disk_index].path, uuid.error().message)};
+      std::set<uint32_t>& slots = failed_slots_[disk_index];
+      if (slots.insert(slot).second && slots.size() == partition_count &&
+          ++failed_disk_count_ == server_.disks.size() && !has_opened_store_) {
         StopWithError(error);
       } else {
         spdlog::error("{}", error.message);
@@ -184,7 +239,9 @@ class StorageServer {
                                     .metadata_addresses = metadata_addresses_,
                                     .config = config_.migration}};
   std::deque<ShardThread> shard_threads_;
-  std::map<uint32_t, uint32_t> failed_partition_counts_;  // By disk index.
+  ThreadPool closers_{server_.disks.size()};             // Closing a failed device may block.
+  std::map<uint32_t, std::set<uint32_t>> failed_slots_;  // By disk index.
+  bool has_opened_store_ = false;
   size_t failed_disk_count_ = 0;
   std::vector<Address> restart_addresses_;
   std::optional<Error> failure_;

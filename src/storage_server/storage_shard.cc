@@ -9,6 +9,8 @@
 namespace fairfs {
 namespace {
 
+constexpr Duration kCloseCheckInterval = 100ms;
+
 MemberTarget GetMemberTarget(const MemberTarget& target) { return target; }
 MemberTarget GetMemberTarget(const ObjectTarget& target) {
   return {target.disk, target.object.group, target.epoch};
@@ -118,7 +120,7 @@ StorageShard::StorageShard(Executor& executor, Transport& transport, ShardOption
 }
 
 ServedDisk& StorageShard::AddDisk(ShardDisk disk) {
-  open_failures_.erase(disk.slot);
+  empty_slots_.erase(disk.slot);
   // Each millisecond until the leader moves writes off a slow disk adds several to its queue.
   disks_.push_back(std::make_unique<ServedDisk>(executor_, transport_, leader_, map(), std::move(disk),
                                                 options_.disk, [this] { heartbeats_.SendHeartbeat(); }));
@@ -126,8 +128,42 @@ ServedDisk& StorageShard::AddDisk(ShardDisk disk) {
   return *disks_.back();
 }
 
+void StorageShard::SetOpenFailure(uint32_t slot, std::string message) {
+  SlotStatistics& entry = empty_slots_[slot];
+  entry.slot = slot;
+  entry.failure = std::move(message);
+}
+
+void StorageShard::CloseDisk(uint32_t slot, Task done) {
+  const auto disk = std::ranges::find(disks_, slot, &ServedDisk::slot);
+  FAIRFS_CHECK(disk != disks_.end());
+  (*disk)->GoOffline({ErrorCode::kIoError, "another partition of the drive has failed"});
+  DestroyDisk(**disk, std::move(done));
+}
+
+Coroutine StorageShard::DestroyDisk(ServedDisk& disk, Task done) {
+  // The first wait lets the retired replicas answer their requests with precise errors.
+  do {
+    co_await AwaitDelay(executor_, kCloseCheckInterval);
+  } while (disk.HasBackgroundWork());
+  if (std::optional<DiskReport> report = BuildDiskReport(disk))
+    failure_reports_[disk.slot()] = std::move(*report);
+  empty_slots_[disk.slot()] = BuildSlotStatistics(disk);
+  admitter_.ForgetDisk(disk);
+  chunks_.ForgetDisk(disk);
+  counters_.RemoveQueue(disk.queue());
+  const std::weak_ptr<void> operation_token = disk.GetOperationToken();
+  std::erase_if(disks_, [&](const auto& entry) { return entry.get() == &disk; });
+  // A late write would corrupt the store that is opened next.
+  while (!operation_token.expired()) co_await AwaitDelay(executor_, kCloseCheckInterval);
+  done();
+}
+
 Result<void> StorageShard::Start() {
-  const Result<Address> address = dispatcher_.Listen(transport_, options_.address);
+  const Result<Address> address =
+      transport_.Listen(options_.address, [this](const Peer& peer, Message message, Callback<Message> done) {
+        dispatcher_.Dispatch(peer, std::move(message), abandoned_replies_.TrackReply(std::move(done)));
+      });
   FAIRFS_RETURN_IF_ERROR(address);
   counters_.SetAddress(*address);
   heartbeats_.Start(
@@ -135,17 +171,31 @@ Result<void> StorageShard::Start() {
   return {};
 }
 
+std::optional<DiskReport> StorageShard::BuildDiskReport(ServedDisk& disk) {
+  std::optional<DiskReport> report = disk.BuildReport();
+  if (!report) return std::nullopt;
+  // A foreign disk is not reported, but metadata from before a restore must learn of it.
+  if (!heartbeats_.has_map() || disk.CheckIdentity() ||
+      (map().GetIdentity().restore_stamp != 0 && MayAdoptDisk(map(), report->file_system)) ||
+      report->file_system.restore_stamp > map().GetIdentity().restore_stamp)
+    return report;
+  return std::nullopt;
+}
+
 std::vector<DiskReport> StorageShard::BuildDiskReports() {
+  abandoned_replies_.SendErrors();
   std::vector<DiskReport> reports;
   for (const auto& disk : disks_) {
     disk->RetainTombstonesIfIsolated(heartbeats_.GetLeaderSilence().duration);
-    std::optional<DiskReport> report = disk->BuildReport();
+    std::optional<DiskReport> report = BuildDiskReport(*disk);
     if (!report) continue;
-    // A foreign disk is not reported, but metadata from before a restore must learn of it.
-    if (!heartbeats_.has_map() || disk->CheckIdentity() ||
-        (map().GetIdentity().restore_stamp != 0 && MayAdoptDisk(map(), report->file_system)) ||
-        report->file_system.restore_stamp > map().GetIdentity().restore_stamp)
-      reports.push_back(std::move(*report));
+    failure_reports_.erase(disk->slot());
+    reports.push_back(std::move(*report));
+  }
+  // Unlike silence, a reported failure starts the repair of chunks at once, also under a new leader.
+  for (auto& [slot, report] : failure_reports_) {
+    ++report.number;
+    reports.push_back(report);
   }
   return reports;
 }
@@ -372,19 +422,20 @@ void StorageShard::RegisterMemberHandlers() {
       });
 }
 
+SlotStatistics StorageShard::BuildSlotStatistics(ServedDisk& disk) const {
+  std::string failure = disk.failure() ? disk.failure()->message : "";
+  if (const Result<void> checked = disk.CheckIdentity(); !checked && heartbeats_.has_map())
+    failure = checked.error().message;
+  return {disk.slot(), disk.incarnation(), std::move(failure),
+          disk.engine() != nullptr ? disk.engine()->GetDiskCounters().read_error_count : 0,
+          disk.CountDamagedObjects()};
+}
+
 ShardStatistics StorageShard::BuildStatistics() const {
   ShardStatistics statistics{
       recorder_.ListTotals(), counters_.GetJobStatistics(), {}, GetRelease(), GetUserVerificationFailure()};
-  for (const auto& disk : disks_) {
-    std::string failure = disk->failure() ? disk->failure()->message : "";
-    if (const Result<void> checked = disk->CheckIdentity(); !checked && heartbeats_.has_map())
-      failure = checked.error().message;
-    statistics.slots.push_back(
-        {disk->slot(), disk->incarnation(), std::move(failure),
-         disk->engine() != nullptr ? disk->engine()->GetDiskCounters().read_error_count : 0,
-         disk->CountDamagedObjects()});
-  }
-  for (const auto& [slot, message] : open_failures_) statistics.slots.push_back({slot, 0, message});
+  for (const auto& disk : disks_) statistics.slots.push_back(BuildSlotStatistics(*disk));
+  for (const auto& [slot, entry] : empty_slots_) statistics.slots.push_back(entry);
   return statistics;
 }
 
@@ -422,6 +473,9 @@ void StorageShard::RegisterDiskHandlers() {
       });
   dispatcher_.Register<GetShardStatisticsRequest>(
       [this](const Peer&, auto, auto done) { done(BuildStatistics()); });
+  dispatcher_.Register<MeasureLoadRequest>([this](const Peer&, const auto& request, auto done) {
+    admitter_.load_meter().MeasureLoad(request, std::move(done));
+  });
   dispatcher_.Register<AdmitCopyRequest>(
       [this](const Peer&, const AdmitCopyRequest& request, Callback<ServiceReceipt> done) {
         const Result<ServedDisk*> disk = FindDisk(request.disk);

@@ -8,6 +8,7 @@
 
 #include "scheduler/counter_exchange.h"
 #include "security/capability_key.h"
+#include "storage_server/abandoned_replies.h"
 #include "storage_server/chunk_read_service.h"
 #include "storage_server/heartbeat_sender.h"
 #include "storage_server/migration_service.h"
@@ -34,14 +35,17 @@ struct ShardOptions {
 // Routes requests to the replicas on its disks. Performs I/O only through its arguments.
 class StorageShard final : private HeartbeatSender::Listener {
  public:
-  // `executor`, `transport` and the devices must outlive this object.
+  // `executor`, `transport` and the devices must outlive this object, unless CloseDisk releases a device.
   StorageShard(Executor& executor, Transport& transport, ShardOptions options,
                const std::vector<ShardDisk>& disks);
 
   Result<void> Start();
   ServedDisk& AddDisk(ShardDisk disk);
+  // Takes the disk in `slot` offline and destroys it. Runs `done` in a later task, once its device has no
+  // operation in progress. The shard reports the failure until AddDisk has opened a store in the slot.
+  void CloseDisk(uint32_t slot, Task done);
   // Reports in the statistics why `slot` has no device, until AddDisk supplies one.
-  void SetOpenFailure(uint32_t slot, std::string message) { open_failures_[slot] = std::move(message); }
+  void SetOpenFailure(uint32_t slot, std::string message);
 
   const ClusterMap& map() const { return heartbeats_.map(); }
   const std::vector<std::unique_ptr<ServedDisk>>& disks() const { return disks_; }
@@ -54,6 +58,9 @@ class StorageShard final : private HeartbeatSender::Listener {
   void HandleJobTable(const JobTable& table) override { counters_.SetJobTable(table); }
 
   Result<ServedDisk*> FindDisk(DiskId id) const;
+  std::optional<DiskReport> BuildDiskReport(ServedDisk& disk);
+  Coroutine DestroyDisk(ServedDisk& disk, Task done);
+  SlotStatistics BuildSlotStatistics(ServedDisk& disk) const;
   ShardStatistics BuildStatistics() const;
   ClockReading ReadClock() const { return {clock_id_, executor_.GetTime()}; }
   bool IsRecent(const WriteRequest& request) const;
@@ -79,9 +86,11 @@ class StorageShard final : private HeartbeatSender::Listener {
   HeartbeatSender heartbeats_;
   CounterExchange counters_;
   RequestRecorder recorder_{executor_};
-  RequestAdmitter admitter_{executor_, transport_, recorder_, options_.paces_writes};
+  RequestAdmitter admitter_{executor_, recorder_, options_.paces_writes};
   std::vector<std::unique_ptr<ServedDisk>> disks_;
-  std::map<uint32_t, std::string> open_failures_;
+  std::map<uint32_t, SlotStatistics> empty_slots_;
+  std::map<uint32_t, DiskReport> failure_reports_;  // The last ones of closed disks, by slot.
+  AbandonedReplies abandoned_replies_;
   ChunkService chunks_{executor_, dispatcher_, admitter_, [this](DiskId id) { return FindDisk(id); }};
   ChunkReadService chunk_reads_{
       executor_, transport_, dispatcher_, map(), options_.capability_key, admitter_, [this](DiskId id) {

@@ -47,6 +47,16 @@ WritePacer::WritePacer(Executor& executor) : executor_(executor) {
   });
 }
 
+void WritePacer::ForgetDisk(const ServedDisk& disk) {
+  for (auto entry = states_.lower_bound({disk.slot(), JobId{}});
+       entry != states_.end() && entry->second.disk == &disk; entry = states_.erase(entry)) {
+    executor_.CancelTimer(entry->second.check_timer);
+    for (auto& [key, segment] : entry->second.segments) {
+      for (Reply& reply : segment.replies) reply.send();
+    }
+  }
+}
+
 void WritePacer::PaceReply(ServedDisk& disk, JobId job, const ObjectId& object, uint64_t size, Task reply) {
   const TimePoint now = executor_.GetTime();
   auto entry = states_.find({disk.slot(), job});
@@ -61,7 +71,8 @@ void WritePacer::PaceReply(ServedDisk& disk, JobId job, const ObjectId& object, 
     state.progress_time = state.check_time = now;
     // Its rate is unknown, and was enough to fill the drive.
     state.recent_bytes = static_cast<double>(state.free_bytes);
-    executor_.ScheduleAfter(kCheckInterval, lifetime_.Guard([this, &state] { CheckReplies(state); }));
+    state.check_timer =
+        executor_.ScheduleAfter(kCheckInterval, lifetime_.Guard([this, &state] { CheckReplies(state); }));
   }
   Segment& segment = entry->second.segments[{object.file, object.segment}];
   segment.write_time = now;
@@ -125,7 +136,8 @@ void WritePacer::CheckReplies(State& state) {
     }
   }
   if (state.is_check_scheduled) {
-    executor_.ScheduleAfter(kCheckInterval, lifetime_.Guard([this, &state] { CheckReplies(state); }));
+    state.check_timer =
+        executor_.ScheduleAfter(kCheckInterval, lifetime_.Guard([this, &state] { CheckReplies(state); }));
   } else {
     state.segments.clear();
   }

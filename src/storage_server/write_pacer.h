@@ -18,8 +18,10 @@ class WritePacer {
 
   // Call for each write of `size` bytes that `disk` has stored as the primary. Runs `reply` once the drive
   // has room for the job, or else within a second. If the drive frees nothing for two, the job is not paced
-  // until it does, and may spill. `disk` must outlive this object.
+  // until it does, and may spill.
   void PaceReply(ServedDisk& disk, JobId job, const ObjectId& object, uint64_t size, Task reply);
+  // Sends the delayed replies of `disk`. Must precede its destruction.
+  void ForgetDisk(const ServedDisk& disk);
 
  private:
   struct Reply {
@@ -46,6 +48,7 @@ class WritePacer {
     double credit_bytes = 0;  // May be acknowledged at once.
     bool is_exempt = false;
     bool is_check_scheduled = false;
+    TimerId check_timer = 0;
   };
 
   void ObserveFreeBytes(State& state);

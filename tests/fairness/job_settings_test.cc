@@ -78,16 +78,18 @@ TEST(JobSettingsTest, LimitedJobServesAllOfItsProcesses) {
   EXPECT_LT(MeasureMaxLatencySeconds(simulation, 0), 2);
 }
 
-TEST(JobSettingsTest, ReaderWithOneSecondOfItsLimitInFlightHasBoundedLatency) {
+using LimitedReaderTest = testing::TestWithParam<uint64_t>;
+
+TEST_P(LimitedReaderTest, ReaderWithOneSecondOfItsLimitInFlightHasBoundedLatency) {
   FairnessScenario scenario = MakeLimitedReaderScenario(16, 64 * kKiB, 2 * kMiB);
-  for (scenario.seed = 1; scenario.seed <= 4; ++scenario.seed) {
-    SCOPED_TRACE(scenario.seed);
-    Simulation simulation(scenario);
-    simulation.RunFor(120s);
-    EXPECT_NEAR(simulation.GetRate(0, 5s, 120s) / (2 * kMiB), 1, 0.03);
-    EXPECT_LT(MeasureMaxLatencySeconds(simulation, 0), 2);
-  }
+  scenario.seed = GetParam();
+  Simulation simulation(scenario);
+  simulation.RunFor(120s);
+  EXPECT_NEAR(simulation.GetRate(0, 5s, 120s) / (2 * kMiB), 1, 0.03);
+  EXPECT_LT(MeasureMaxLatencySeconds(simulation, 0), 2);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LimitedReaderTest, testing::Range<uint64_t>(1, 11));
 
 TEST(JobSettingsTest, LimitedJobWithLargeRequestsRunsSteadily) {
   for (const size_t disk_count : {2, 16, 64}) {

@@ -1,4 +1,4 @@
-// Each test shows a known bug, and fails once that is fixed. docs/fairness.md lists them under Limits.
+// Each test shows a known bug, and fails once that is fixed. docs/known-issues.md lists them.
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -51,6 +51,42 @@ TEST(OpenBugTest, Share2RequestOfARandomMixWaitsForSeconds) {
 
 TEST(OpenBugTest, Share9JobOfARandomMixMissesItsMaxMinShare) {
   const double min_share = MeasureRandomMix(50013).min_share;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(min_share, 0.8), "min_share");
+}
+
+// Job 4, a writer of weight 1, is owed the time that is idle on two of six disks.
+TEST(OpenBugTest, Share440LightWriterGetsLittleOfTheIdleDisks) {
+  MixLimits limits{.max_disk_count = 8, .max_job_count = 40, .disk_bytes_per_s = 32 * kMiB};
+  limits.disk_model = kFlashDisk;
+  Simulation simulation(GenerateMix(940245, limits));
+  const double min_share = MeasureMix(simulation, 9s, 12s).min_share;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(min_share, 0.8), "min_share");
+}
+
+// A quarter of the wide job's copies are on the narrow job's disks, so the narrow job is owed 32/33 of them.
+TEST(OpenBugTest, Share441BurstsOfAWideOverwriterTakeANarrowJobsShare) {
+  FairnessScenario scenario = MakeScenario(8, {MakeWriter("wide", 1, 96), MakeWriter("narrow", 8)});
+  scenario.has_late_timers = true;
+  scenario.jobs[0].pattern = FairnessPattern::kRandomWrite;
+  scenario.jobs[0].input_size = 128 * kMiB;
+  scenario.jobs[0].stripe_unit = 256 * kKiB;
+  scenario.jobs[1].disk_count = 2;
+  double min_share = 1;
+  for (scenario.seed = 1; scenario.seed <= 8 && min_share >= 0.8; ++scenario.seed) {
+    Simulation simulation(scenario);
+    simulation.StopJob(1);
+    simulation.RunFor(2s);
+    simulation.StartJob(1);
+    simulation.RunFor(2s);
+    while (simulation.GetElapsedTime() < 18s) {
+      simulation.StopJob(0);
+      simulation.RunFor(300ms);
+      simulation.StartJob(0);
+      simulation.RunFor(200ms);
+    }
+    for (Duration begin = 4s; begin <= 8s; begin += 1s)
+      min_share = std::min(min_share, simulation.GetRate(1, begin, begin + 10s) / (kDiskRate * 32 / 33));
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(min_share, 0.8), "min_share");
 }
 

@@ -168,8 +168,11 @@ TEST(FairnessTest, AbsurdNotesWithoutCountersDoNotStarve) {
   EXPECT_LT(simulation.GetMaxQueueTime(), 2s);
 }
 
-TEST(FairnessTest, PlacementSteersWideWriterAroundNarrowWriter) {
+using WideWriterTest = testing::TestWithParam<uint64_t>;
+
+TEST_P(WideWriterTest, PlacementSteersWideWriterAroundNarrowWriter) {
   FairnessScenario scenario = MakeScenario(32, {MakeWriter("wide", 1, 512), MakeWriter("narrow", 1, 64)});
+  scenario.seed = GetParam();
   // The time to finish what is left of a segment depends on the bandwidth.
   scenario.disks.assign(32, kReferenceDisk);
   const double disk_rate = kDiskRate * kReferenceDisk.bandwidth_bytes_per_s / kDisk.bandwidth_bytes_per_s;
@@ -183,6 +186,8 @@ TEST(FairnessTest, PlacementSteersWideWriterAroundNarrowWriter) {
   EXPECT_GT(simulation.GetRate(1, 5s, 10s), 0.95 * 3 * disk_rate / 2);
   EXPECT_LT(simulation.GetMaxQueueTime(), 2s);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, WideWriterTest, testing::Range<uint64_t>(1, 5));
 
 TEST(FairnessTest, MoreProcessesBuyNoShare) {
   Simulation simulation(MakeScenario(8, {MakeWriter("modest", 4), MakeWriter("flood", 1, 20000)}));

@@ -43,19 +43,41 @@ TEST(WaitTest, SegmentedCheckpointKeepsTheBoundBesideANarrowWriter) {
                       {0.8 * 3 * kDiskRate / kMiB, 0.8 * kDiskRate / kMiB});
 }
 
+// The gaps between the ranks' begun units are shorter than two stripes. A unit takes four writes.
+TEST(WaitTest, SegmentedCheckpointLeavesContendedDisksAfterItsBegunUnits) {
+  FairnessScenario scenario = MakeSegmentedCheckpointScenario();
+  scenario.jobs[0].request_size = 256 * kKiB;
+  scenario.jobs[0].region_size = 6 * kMiB;
+  Simulation simulation(scenario);
+  const auto get_contended_mib = [&] {
+    const JobCounters counters = simulation.GetEngine(0).GetJobCounters()[MakeJobId("checkpoint")];
+    return static_cast<double>(counters.write_bytes + counters.replica_write_bytes) / kMiB;
+  };
+  simulation.StopJob(1);
+  simulation.RunFor(300ms);
+  simulation.StartJob(1);
+  simulation.RunFor(8s);
+  const double initial_mib = get_contended_mib();
+  simulation.RunFor(4s);
+  EXPECT_LT(get_contended_mib() - initial_mib, 8);
+  EXPECT_GT(simulation.GetRate(1, 8s, 12s), 0.9 * kDiskRate);
+}
+
+using RestartWaitTest = testing::TestWithParam<uint64_t>;
+
 // The reader has about 0.7 s of its later share in flight.
-TEST(WaitTest, RestartKeepsTheBoundWhenAHeavyWriterArrives) {
+TEST_P(RestartWaitTest, RestartKeepsTheBoundWhenAHeavyWriterArrives) {
   FairnessScenario scenario =
       MakeScenario(6, {MakeSegmentedReader("restart", kGiB), MakeWriter("writer", 8)});
   scenario.disks.assign(6, {.bandwidth_bytes_per_s = 64 * kMiB});
   scenario.jobs[0].process_count = 16;
   scenario.jobs[0].region_size = kGiB / 16;
   scenario.jobs[0].stripe_unit = 64 * kKiB;
-  for (scenario.seed = 1; scenario.seed <= 3; ++scenario.seed) {
-    SCOPED_TRACE(scenario.seed);
-    ExpectWaitsAndRates(scenario, 1500ms, {15, 120});
-  }
+  scenario.seed = GetParam();
+  ExpectWaitsAndRates(scenario, 1500ms, {15, 120});
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RestartWaitTest, testing::Range<uint64_t>(1, 11));
 
 // The reader has about 1 s of its later share in flight.
 TEST(WaitTest, RestartWithOneSecondInFlightKeepsTheBoundAfterItsShareFalls) {

@@ -28,9 +28,9 @@ def overwrite_range(path: Path, offset: int, data: bytes) -> None:
         os.fsync(file.fileno())
 
 
-def drop_unflushed_writes(cluster: Cluster, server: int) -> int:
+def drop_unflushed_writes(cluster: Cluster, server: int, slot: int = 0) -> int:
     """Zero the unflushed ranges in the disk model's ControlBlock (src/disk/controlled_device.cc)."""
-    path = cluster.get_disk_path(server)
+    path = cluster.get_disk_path(server, slot)
     with open(f"{path}.control", "r+b") as control_file, path.open("r+b") as disk:
         control = control_file.read()
         first_unflushed, write_count = struct.unpack_from("QQ", control, 48)
@@ -77,9 +77,10 @@ def restore_image(cluster: Cluster, daemon: str, name: str) -> None:
     (cluster.directory / name).rename(path)
 
 
-def list_written_ranges(cluster: Cluster, server: int) -> list[tuple[int, int]]:
+def list_written_ranges(cluster: Cluster, server: int, slot: int = 0) -> list[tuple[int, int]]:
     ranges, end = [], 0
-    with cluster.get_disk_path(server).open("rb") as disk, contextlib.suppress(OSError):  # ENXIO at the end.
+    path = cluster.get_disk_path(server, slot)
+    with path.open("rb") as disk, contextlib.suppress(OSError):  # ENXIO at the end.
         while True:
             begin = os.lseek(disk.fileno(), end, os.SEEK_DATA)
             end = os.lseek(disk.fileno(), begin, os.SEEK_HOLE)

@@ -56,7 +56,7 @@ class NamespaceCluster(ConfiguredCluster):
         self.client_nodes = [f"c{index}" for index in range(client_count)]
         self.daemon_nodes = self.etcd_nodes + self.metadata_nodes + self.storage_nodes
         self.nodes = self.daemon_nodes + self.client_nodes
-        self._address_prefix = "fd77::" if uses_ipv6 else "10.77.0."
+        self._address_prefix = "fd77::" if uses_ipv6 else "10.88.0."
         self.addresses = {
             node: f"{self._address_prefix}{10 + index}" for index, node in enumerate(self.nodes)
         }

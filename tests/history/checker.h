@@ -26,7 +26,7 @@ struct Violation {
   std::string description;
 };
 
-// Returns true for a permanent error that the test's faults explain.
+// Returns true for an error that the test's faults explain.
 using ErrorFilter = std::function<bool(const Error&)>;
 
 // Returns the violations in `history`: at most one for each unit, and a few for each file.

@@ -151,6 +151,14 @@ def test_faults_cause_no_wrong_answer(tmp_path):
     assert any(int(row["end_us"]) > 2_500_000 for row in rows)
 
 
+def test_fault_of_leader_kills_only_that_metadata_server(tmp_path):
+    workload = write_workload(tmp_path, WRITER, format_fault(0.5, "kill", "leader"))
+    result = run_fairfs("bench", "run", workload, "-o", tmp_path, "--disk-dir", tmp_path)
+    assert "kill of the metadata leader" in result.stderr
+    assert {row["status"] for row in read_trace(tmp_path)} == {"ok"}
+    assert sum("is the leader from" in path.read_text() for path in tmp_path.glob("logs/metadata-*.log")) >= 2
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
 def test_interrupted_run_cleans_up(tmp_path, signal_number):
     command = [

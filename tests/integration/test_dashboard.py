@@ -111,6 +111,9 @@ def test_live_page_keeps_the_past_and_shows_stale_data_as_stale(
         wait_until(lambda: browser.get_text("health").startswith("stale"), timeout_s=30)
         monitor.send_signal(signal.SIGCONT)
         wait_until(lambda: browser.get_text("health") == "degraded")
+        wait_until(lambda: "\t1\tcapacity\tdown\t" in browser.get_text("disks").splitlines()[1])
+        assert "capacity\t3 of 4" in browser.get_text("pools")
+        assert browser.get_text("metadata-servers").count("follower") == 2
         cluster.control("restart", "--server", 1)
         wait_until(lambda: browser.get_text("health") == "healthy")
         wait_until(lambda: HOSTILE_JOB not in browser.read_job_table("recent"))

@@ -71,19 +71,73 @@ from harness.users import ALICE_UID, call_as, enter_mount_namespace
 
 GID = 61502
 
-def list_directory():
+def list_directory(timeout_s):
     import fairfs
-    return fairfs.Client(timeout_s=10).list_directory("/group")
+    return fairfs.Client(timeout_s=timeout_s).list_directory("/group")
+
+def create_set_group_id_file():
+    import fairfs
+    fairfs.Client(timeout_s=2).open("/shared/new", "w", permissions=0o2770).close()
+
+def change_group():
+    import fairfs
+    fairfs.Client(timeout_s=2).set_attributes("/shared/old", gid=ALICE_UID)
+
+def list_quotas(timeout_s):
+    try:
+        result = site.run("quota", "list", uid=ALICE_UID, extra_groups=[GID], timeout_s=timeout_s)
+    except subprocess.TimeoutExpired:
+        return "ETIMEDOUT"
+    return str(GID) in result.stdout
 
 enter_mount_namespace()
 config_path = Path(sys.argv[1], "nsswitch.conf")
-config_path.write_text("passwd: files\\nhosts: files\\ngroup: unavailable_service files\\n")
+# hesiod has no configuration, so it is unavailable.
+config_path.write_text("passwd: files\\nhosts: files\\ngroup: hesiod files\\n")
 subprocess.run(["mount", "--bind", config_path, "/etc/nsswitch.conf"], check=True)
 with SharedCluster() as site:
-    path = site.mount() / "group"
-    path.mkdir(0o770)
-    os.chown(path, 0, GID)
-    print(call_as(ALICE_UID, list_directory, groups=[GID]))
+    root = site.mount()
+    for name, uid, mode in (("group", 0, 0o770), ("shared", 0, 0o2777), ("shared/old", ALICE_UID, 0o2660)):
+        (root / name).touch() if name == "shared/old" else (root / name).mkdir()
+        os.chown(root / name, uid, GID)
+        (root / name).chmod(mode)
+    site.run("quota", "set", "--group", GID, "--files", 1000)
+    for call in ([list_directory, 2], [create_set_group_id_file], [change_group]):
+        print(call_as(ALICE_UID, *call, groups=[GID]), flush=True)
+    print(list_quotas(timeout_s=2), flush=True)
+    config_path.write_text("passwd: files\\nhosts: files\\ngroup: files\\n")
+    print(call_as(ALICE_UID, list_directory, 60, groups=[GID]), list_quotas(timeout_s=60))
+"""
+
+
+IDLE_SERVICE_PROGRAM = """
+import os, subprocess, sys
+from pathlib import Path
+from harness.local_cluster import SharedCluster
+from harness.users import ALICE_UID, call_as, enter_mount_namespace
+
+LOCAL_GID, UNKNOWN_GID = 1, 61502
+
+def list_directory(path, timeout_s):
+    import fairfs
+    return fairfs.Client(timeout_s=timeout_s).list_directory(path)
+
+enter_mount_namespace()
+config_path = Path(sys.argv[1], "nsswitch.conf")
+config_path.write_text("passwd: files\\nhosts: files\\ngroup: files\\n")
+subprocess.run(["mount", "--bind", config_path, "/etc/nsswitch.conf"], check=True)
+with SharedCluster() as site:
+    root = site.mount()
+    for services, gid, timeout_s in (
+        ("files hesiod", LOCAL_GID, 20),
+        ("missing_module files", UNKNOWN_GID, 20),
+        ("hesiod files", LOCAL_GID + 1, 20),
+        ("hesiod [UNAVAIL=return] files", LOCAL_GID + 2, 2),
+    ):
+        config_path.write_text(f"passwd: files\\nhosts: files\\ngroup: {services}\\n")
+        (root / str(gid)).mkdir(0o770)
+        os.chown(root / str(gid), 0, gid)
+        print(call_as(ALICE_UID, list_directory, f"/{gid}", timeout_s, groups=[gid]), flush=True)
 """
 
 
@@ -123,6 +177,29 @@ def test_chmod_drops_the_set_gid_bit_only_for_a_confirmed_non_member(listing_out
     assert listing_outcomes[6] == "0o700"
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG29: glibc reports only the status of the last service")
-def test_outage_of_earlier_service_denies_no_access(tmp_path: Path) -> None:
-    assert run_program(HIDDEN_OUTAGE_PROGRAM, tmp_path) != ["EACCES"]
+@pytest.fixture(scope="module")
+def hidden_outage_outcomes(tmp_path_factory: pytest.TempPathFactory) -> list[str]:
+    return run_program(HIDDEN_OUTAGE_PROGRAM, tmp_path_factory.mktemp("database"))
+
+
+@pytest.mark.parametrize("index", range(4), ids=["listing", "creation", "chown", "quotas"])
+def test_outage_of_earlier_service_gives_no_answer(hidden_outage_outcomes: list[str], index: int) -> None:
+    assert hidden_outage_outcomes[index] in ("EAGAIN", "ETIMEDOUT", "EIO")
+
+
+def test_non_member_is_denied_once_every_service_answers(hidden_outage_outcomes: list[str]) -> None:
+    assert hidden_outage_outcomes[4] == "EACCES False"
+
+
+@pytest.fixture(scope="module")
+def idle_service_outcomes(tmp_path_factory: pytest.TempPathFactory) -> list[str]:
+    return run_program(IDLE_SERVICE_PROGRAM, tmp_path_factory.mktemp("database"))
+
+
+@pytest.mark.parametrize("index", range(3), ids=["later_service", "missing_module", "earlier_service"])
+def test_service_that_never_runs_delays_no_denial(idle_service_outcomes: list[str], index: int) -> None:
+    assert idle_service_outcomes[index] == "EACCES"
+
+
+def test_required_service_delays_the_denial_of_a_local_group(idle_service_outcomes: list[str]) -> None:
+    assert idle_service_outcomes[3] in ("EAGAIN", "ETIMEDOUT", "EIO")

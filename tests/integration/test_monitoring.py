@@ -80,6 +80,30 @@ def test_top_shows_weight_and_bandwidth(cluster, tmp_path):
     assert job["metadata_requests_per_s"] > 0
 
 
+def test_top_names_the_busiest_client_and_file(cluster):
+    cluster.run("mkdir", "/sources")
+    with (
+        cluster.connect_client(job="ocean") as client,
+        client.open("/sources/hot\x1b", "wb") as hot_file,
+        client.open("/sources/cold", "wb") as cold_file,
+    ):
+
+        def write_files():
+            hot_file.write_at(0, bytes(1 << 20))
+            cold_file.write_at(0, bytes(4096))
+
+        def get_sources():
+            return json.loads(cluster.run("top", "--sources", "--json").stdout)
+
+        with repeat_in_background(write_files):
+            wait_until(lambda: any(f":{os.getpid()} " in row["name"] for row in get_sources()["clients"]))
+            sources = get_sources()
+            text = cluster.run("top", "--sources").stdout
+    assert [row["name"] for row in sources["files"][:2]] == ["/sources/hot\\x1b", "/sources/cold"]
+    assert sources["files"][0]["job"] == "ocean" and sources["silent_shard_count"] == 0
+    assert socket.gethostname() in text and "/sources/cold" in text
+
+
 def test_metrics_treat_job_names_as_text(cluster, monitor_url, tmp_path):
     with run_verified_load(cluster, tmp_path, job=HOSTILE_JOB):
         wait_until(lambda: r'job_name="</script><b id=\"injected\">"' in fetch_text(monitor_url + "metrics"))

@@ -141,6 +141,18 @@ class ChunkRepairTest : public testing::Test {
     host.Kill();
   }
 
+  // Returns the chunks that any disk has sealed with lost blocks.
+  size_t CountPartialChunks() {
+    size_t count = 0;
+    for (const DiskInfo& disk : GetMap().disks) {
+      if (!disk.is_up) continue;
+      count +=
+          std::ranges::count_if(cluster_->CallServer(disk.address, ListChunksRequest{disk.id}).value().chunks,
+                                &ChunkSummary::has_lost_blocks);
+    }
+    return count;
+  }
+
   void InjectTransientFault(SimulatedHost& host);
   void RunRandomFaults(uint64_t seed);
 
@@ -506,6 +518,39 @@ TEST_F(ChunkRepairTest, BaseWithoutAnyIntactBlockStaysLostAfterDrains) {
   ASSERT_OK(files_->DeleteFile(files_->committed_files().front().name));
   EXPECT_TRUE(WaitUntil([&] { return GetHealth().lost_count == 0; }, 2min));
   EXPECT_TRUE(WaitForCollection());
+}
+
+TEST_F(ChunkRepairTest, RebuildThatMeetsTheDeletionOfItsBaseRecordsNoLoss) {
+  const ChunkId id = StartWithOneStripe().front();
+  cluster_->network().AddDeliveryFilter([](const Envelope& envelope, Delivery& delivery) {
+    if (envelope.type == ReadChunkRequest::kType && !envelope.is_reply) delivery.delay = 5s;
+  });
+  WipeHost(GetHost(id));
+  ASSERT_TRUE(WaitUntil([&] { return repair_read_count_ != 0; }, 20s));
+  ASSERT_OK(files_->DeleteFile(files_->committed_files().front().name));
+  EXPECT_FALSE(WaitUntil([&] { return CountPartialChunks() != 0; }, 20s));
+  EXPECT_OK(WaitForRepair());
+  EXPECT_EQ(GetHealth().lost_count, 0);
+}
+
+TEST_F(ChunkRepairTest, ChunkThatWasRebuiltWhileSourcesFailedBecomesWhole) {
+  for (const ErrorCode code : {ErrorCode::kUnavailable, ErrorCode::kNotFound}) {
+    SCOPED_TRACE(static_cast<int>(code));
+    const ChunkId id = StartWithOneStripe().front();
+    on_call_ = [code](const InterceptedCall& call) {
+      if (call.request.type == ReadChunkRequest::kType &&
+          DecodeMessage<ReadChunkRequest>(call.request.body).value().chunk.member_index >= kCode.data_count)
+        std::exchange(call.done, {})(MakeError(code, "the parity chunk cannot be read"));
+    };
+    WipeHost(GetHost(id));
+    RunFor(20s);
+    EXPECT_EQ(CountPartialChunks(), 1);
+    EXPECT_GT(GetHealth().degraded_count + GetHealth().lost_count, 0);
+    on_call_ = nullptr;
+    EXPECT_TRUE(WaitUntil([&] { return CountPartialChunks() == 0; }, 30s));
+    EXPECT_OK(WaitForRepair());
+    EXPECT_EQ(GetHealth().lost_count, 0);
+  }
 }
 
 TEST_F(ChunkRepairTest, ChunksThatArriveAfterTheirDeletionAreCollected) {

@@ -195,9 +195,12 @@ void FaultSchedule::BeginFault(FaultKind kind, SimulatedHost& target) {
       StorageHost* host = FindHost(cluster_.storage_hosts(), target);
       if (host == nullptr) host = &DrawElement(cluster_.storage_hosts());
       spdlog::info("failing a disk of {}", host->name());
-      DrawElement(host->disks())
-          .FailNext(random_.DrawChance(0.5) ? DiskOperation::kWrite : DiskOperation::kFlush);
-      return ScheduleEnd(duration, [host] {
+      const auto slot = static_cast<uint32_t>(random_.DrawBelow(host->disks().size()));
+      host->disks()[slot].FailNext(random_.DrawChance(0.5) ? DiskOperation::kWrite : DiskOperation::kFlush);
+      const bool needs_restart = restarts_after_disk_failure_ || duration.count() % 4 == 0;
+      return ScheduleEnd(duration, [host, slot, needs_restart] {
+        // After more failures, the server's delay would exceed the time in which the cluster must settle.
+        if (!needs_restart && host->GetOpenCount(slot) <= 2) return host->disks()[slot].Reconnect();
         host->Kill();
         host->Start();
       });

@@ -50,6 +50,8 @@ class FaultSchedule {
   void RestrictTo(FaultKind kind);
   // Aims most faults at the steps of a migration.
   void TargetMigration() { targets_migration_ = true; }
+  // By default, most failed disks return to the running server.
+  void RestartAfterEachDiskFailure() { restarts_after_disk_failure_ = true; }
 
   // Injects overlapping faults, possibly during the recovery from a lost copy, and ends them all.
   Result<void> RunRound();
@@ -105,6 +107,7 @@ class FaultSchedule {
   std::optional<MessageType> awaited_type_;
   bool is_reply_awaited_ = false;
   bool targets_migration_ = false;
+  bool restarts_after_disk_failure_ = false;
   std::optional<ObservedMessage> observed_message_;
   std::multiset<std::pair<MessageType, bool>> lost_types_;     // With Envelope::is_reply.
   std::map<std::string, std::vector<MemoryImage>> old_disks_;  // By host name.

@@ -1,5 +1,5 @@
-// Known races of truncation, unlink and file size, and the limit on replica pairs. docs/testing.md numbers
-// them.
+// Known races of truncation, unlink and file size, and the limit on replica pairs.
+// journal/earlier-measurements.md numbers them.
 #include "simulation/scenario.h"
 
 namespace fairfs {

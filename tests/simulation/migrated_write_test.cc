@@ -1,8 +1,6 @@
 // Conditional writes and sizes on migrated data, and the loss of both disks of its former group.
 #include <gtest/gtest-spi.h>
 
-#include <gtest/gtest-spi.h>
-
 #include "common/coroutine.h"
 #include "replication/group_recovery.h"
 #include "simulation/fault_schedule.h"
@@ -257,6 +255,13 @@ class LostGroupTest : public MigratedFileFixture {
     RunFor(10s);
   }
 
+  void AppendAndTruncate() {
+    const File writer = Open(AddUser());
+    ASSERT_OK(Write(writer, data_.size(), "removed"));
+    Truncate(writer, data_.size());
+    Close(writer);
+  }
+
   std::string data_ = MakeData(6 * kMiB + 1000, 1);
   std::map<uint64_t, GroupId> groups_;  // By offset.
 };
@@ -348,6 +353,45 @@ TEST_F(LostGroupTest, HolesBeforeAndAfterTheDataAreReadable) {
   Migrate();
   DestroyGroup(4 * kMiB);
   const Result<std::string> contents = Read(Open(AddUser(), /*is_writable=*/false), 0, 32 * kMiB, 10s);
+  ASSERT_OK(contents);
+  EXPECT_TRUE(*contents == data_);
+}
+
+TEST_F(LostGroupTest, MigrationRetiresABaseWhoseOnlyLaterWriteWasTruncated) {
+  Migrate();
+  AppendAndTruncate();
+  Migrate();
+  DestroyGroup(6 * kMiB);
+  AcceptLoss();
+  ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+}
+
+// LOSS400, expected to fail.
+TEST_F(LostGroupTest, KnownIssueBaseStaysReopenedAfterItsOnlyLaterWriteWasTruncated) {
+  Migrate();
+  AppendAndTruncate();
+  ASSERT_EQ(CountReplicatedBytes(), 0);  // So no automatic migration starts.
+  DestroyGroup(6 * kMiB);
+  AcceptLoss();
+  const Result<std::string> contents = Read(Open(AddUser(), /*is_writable=*/false), 0, data_.size(), 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(contents.has_value()), "contents");
+}
+
+TEST_F(LostGroupTest, MigrationCoversAHoleThatWasAddedAfterTheLastBase) {
+  data_.resize(8 * kMiB);
+  PutFile(data_);  // Records the group of the last unit.
+  data_.resize(6 * kMiB);
+  const File writer = Open(AddUser());
+  Truncate(writer, data_.size());
+  Close(writer);
+  Migrate();
+  data_.resize(8 * kMiB);
+  const File extender = Open(AddUser());
+  Truncate(extender, data_.size());
+  Close(extender);
+  Migrate();
+  DestroyGroup(7 * kMiB);
+  const Result<std::string> contents = Read(Open(AddUser(), /*is_writable=*/false), 0, data_.size(), 10s);
   ASSERT_OK(contents);
   EXPECT_TRUE(*contents == data_);
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/ids.h"
+#include "replication/peer_messages.h"
 #include "simulation/migration_load.h"
 #include "simulation/move_pressure.h"
 
@@ -84,6 +85,54 @@ Result<void> WaitForEqualReplicas(SimulatedCluster& cluster) {
   }
 }
 
+// The outcome of a write is unknown if a merge, a move and a truncation all happen during its retries
+// (OTHER480).
+class UnknownOutcomeChecker {
+ public:
+  explicit UnknownOutcomeChecker(SimulatedCluster& cluster) : cluster_(cluster) {
+    cluster.network().InterceptIncoming([this](const InterceptedCall& call) {
+      if (call.request.type == MergeRequest::kType || call.request.type == SealObjectRequest::kType)
+        arrival_times_[call.request.type].push_back(cluster_.scheduler().GetTime());
+    });
+  }
+
+  static bool IsRetryAcrossTruncation(const Error& error) {
+    return error.code == ErrorCode::kOutcomeUnknown &&
+           error.message.ends_with("truncated while a write was being retried");
+  }
+
+  Result<void> CheckWrites() {
+    for (const Operation& write : cluster_.history().operations()) {
+      if (!write.is_timeout_long || !write.error || !IsRetryAcrossTruncation(*write.error)) continue;
+      const bool has_truncation = OverlapsTruncation(write);
+      const bool has_merge = OverlapsRequest(write, MergeRequest::kType);
+      const bool has_move = OverlapsRequest(write, SealObjectRequest::kType);
+      if (has_truncation && has_merge && has_move) continue;
+      return MakeError(ErrorCode::kOutcomeUnknown,
+                       "write {} has an unknown outcome with has_truncation={}, has_merge={}, has_move={}",
+                       write.id, has_truncation, has_merge, has_move);
+    }
+    return {};
+  }
+
+ private:
+  bool OverlapsTruncation(const Operation& write) const {
+    return std::ranges::any_of(cluster_.history().operations(), [&](const Operation& other) {
+      return other.kind == OperationKind::kTruncate && other.file == write.file && other.MayHaveEffect() &&
+             other.start_time < write.end_time && other.GetEffectDeadline() > write.start_time;
+    });
+  }
+
+  bool OverlapsRequest(const Operation& write, MessageType type) {
+    return std::ranges::any_of(arrival_times_[type], [&](TimePoint time) {
+      return write.start_time <= time && time <= write.end_time;
+    });
+  }
+
+  SimulatedCluster& cluster_;
+  std::map<MessageType, std::vector<TimePoint>> arrival_times_;
+};
+
 Result<void> RunPhases(SimulatedCluster& cluster, const OperationMix& mix, OperationGenerator& generator,
                        FaultSchedule& faults, MigrationLoad* migration, Duration& max_healthy_latency) {
   Random& random = cluster.random();
@@ -123,7 +172,8 @@ Result<void> RunPhases(SimulatedCluster& cluster, const OperationMix& mix, Opera
 }  // namespace
 
 RunReport RunSimulation(uint64_t seed, const RunOptions& run) {
-  const auto [bug, has_move_pressure, only_fault, has_flash, has_migration] = run;
+  const auto [bug, has_move_pressure, only_fault, has_flash, has_migration, restarts_after_disk_failure] =
+      run;
   Random random(MixBits(seed));
   OperationMix mix = DrawOperationMix(random);
   if (has_move_pressure) SpreadOperations(random, mix);
@@ -143,10 +193,15 @@ RunReport RunSimulation(uint64_t seed, const RunOptions& run) {
   FaultSchedule faults(*cluster);
   if (only_fault) faults.RestrictTo(*only_fault);
   if (has_migration) faults.TargetMigration();
+  if (restarts_after_disk_failure) faults.RestartAfterEachDiskFailure();
+  UnknownOutcomeChecker unknown_outcomes(*cluster);
   Duration max_healthy_latency{};
   const Result<void> result =
       RunPhases(*cluster, mix, generator, faults, migration.get(), max_healthy_latency);
-  const auto is_expected = [&](const Error& error) { return migration && migration->IsAcceptedLoss(error); };
+  const auto is_expected = [&](const Error& error) {
+    return UnknownOutcomeChecker::IsRetryAcrossTruncation(error) ||
+           (migration && migration->IsAcceptedLoss(error));
+  };
   RunReport report{.violations = cluster->ListViolations(is_expected),
                    .digest = cluster->scheduler().digest(),
                    .operation_count = cluster->history().operations().size(),
@@ -156,6 +211,8 @@ RunReport RunSimulation(uint64_t seed, const RunOptions& run) {
                    .max_healthy_latency = max_healthy_latency,
                    .fault_counts = faults.counts()};
   if (!result) report.violations.push_back(result.error().message);
+  if (const Result<void> checked = unknown_outcomes.CheckWrites(); !checked)
+    report.violations.push_back(checked.error().message);
   return report;
 }
 

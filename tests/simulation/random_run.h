@@ -23,6 +23,7 @@ struct RunOptions {
   std::optional<FaultKind> only_fault;  // A kind that may overlap.
   bool has_flash = false;               // On two or more hosts; see ApplyFlashPressure.
   bool has_migration = false;           // See MigrationLoad.
+  bool restarts_after_disk_failure = false;
 };
 
 RunReport RunSimulation(uint64_t seed, const RunOptions& run = {});

@@ -1,5 +1,5 @@
-// Known ways in which a store with two replicas loses data. docs/testing.md numbers them. Where a test has
-// a planted bug, it runs a second time to show that the checks detect that bug.
+// Known ways in which a store with two replicas loses data. journal/earlier-measurements.md numbers them.
+// Where a test has a planted bug, it runs a second time to show that the checks detect that bug.
 #include "replication/peer_messages.h"
 #include "simulation/scenario.h"
 

@@ -395,6 +395,18 @@ TEST_F(MovedUnitTest, RetriedWriteFollowsTheMove) {
               testing::ElementsAre(DataRun{kOffset + kLength, kOffset + 2 * kLength, retried_write_}));
 }
 
+// OTHER480, expected to fail.
+TEST_F(MovedUnitTest, KnownIssueWriteThatIsRetriedAcrossATruncationFails) {
+  Run(1, UseSecondFile(MakeTruncation(0)));
+  GetClient(0).SetPaused(false);
+  const Operation write = cluster_->WaitForOperation(retried_write_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(write.IsSuccessful()), "IsSuccessful");
+  EXPECT_THAT(
+      cluster_->ListViolations([](const Error& error) { return error.code == ErrorCode::kOutcomeUnknown; }),
+      testing::IsEmpty());
+  cluster_.reset();
+}
+
 TEST_F(MovedUnitTest, ReadWithTheOldLayoutFollowsTheMove) {
   EXPECT_THAT(Run(2, UseSecondFile(MakeRead(kOffset))).runs,
               testing::ElementsAre(DataRun{kOffset, kOffset + kLength, moved_write_}));

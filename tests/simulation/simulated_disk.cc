@@ -20,7 +20,7 @@ class SimulatedDisk::ObservedDevice final : public BlockDevice {
     device_.SetFaultInjector([&disk](DiskOperation operation, uint64_t offset, uint64_t length) {
       if (operation == DiskOperation::kRead && disk.fails_read_ && disk.fails_read_(offset, length))
         return true;
-      if (disk.failing_operation_ != operation) return false;
+      if (disk.failing_operation_ != operation && !disk.is_disconnected_) return false;
       disk.failing_operation_.reset();
       disk.has_failed_ |= operation != DiskOperation::kRead;
       return true;
@@ -35,7 +35,7 @@ class SimulatedDisk::ObservedDevice final : public BlockDevice {
   void Write(uint64_t offset, Buffer data, Callback<void> done) override {
     if (offset < store::kFirstZoneAddress && disk_.is_superblock_hanging_)
       return hung_writes_.push_back(std::move(done));
-    if (disk_.options_.remembers_writes && offset >= store::kFirstZoneAddress &&
+    if (disk_.options_.remembers_writes && offset >= store::kFirstZoneAddress && !disk_.is_disconnected_ &&
         disk_.failing_operation_ != DiskOperation::kWrite) {
       disk_.writes_.push_back({get_true_time_(), offset, data.size(), disk_.written_bytes_.size()});
       disk_.written_bytes_.append(data.view());
@@ -64,6 +64,7 @@ class SimulatedDisk::ObservedDevice final : public BlockDevice {
 std::shared_ptr<BlockDevice> SimulatedDisk::OpenDevice(Executor& executor,
                                                        std::function<TimePoint()> get_true_time) {
   failing_operation_.reset();
+  is_awaiting_reconnection_ = false;
   // After a failed flush, nothing is known about the writes before it.
   if (std::exchange(has_failed_, false)) LosePower(executor.GenerateRandom(), PowerLossMode::kRandom);
   auto device = std::make_shared<ObservedDevice>(*this, executor, std::move(get_true_time));
@@ -73,6 +74,11 @@ std::shared_ptr<BlockDevice> SimulatedDisk::OpenDevice(Executor& executor,
       options_.model.value_or(options_.is_flash ? BuildDiskModel(kReferenceFlashModel) : DiskModel()));
   model_ = model;
   return model;
+}
+
+void SimulatedDisk::Reconnect() {
+  failing_operation_.reset();
+  is_disconnected_ = is_awaiting_reconnection_ = false;
 }
 
 void SimulatedDisk::LosePower(uint64_t seed, PowerLossMode mode) {

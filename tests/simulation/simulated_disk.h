@@ -31,7 +31,15 @@ class SimulatedDisk {
   MemoryImage& image() { return *image_; }
 
   // Fails the next operation of this kind. Opening a device cancels a failure that has not happened.
-  void FailNext(DiskOperation operation) { failing_operation_ = operation; }
+  void FailNext(DiskOperation operation) {
+    failing_operation_ = operation;
+    is_awaiting_reconnection_ = operation != DiskOperation::kRead;
+  }
+  // Until Reconnect, every operation fails and the disk cannot be opened.
+  void Disconnect() { is_disconnected_ = true; }
+  // Lets a running server open the disk again after FailNext or Disconnect.
+  void Reconnect();
+  bool IsConnected() const { return !is_disconnected_ && !is_awaiting_reconnection_; }
   // While set, each read fails whose range `fails` returns true for.
   void SetFailingReads(std::function<bool(uint64_t offset, uint64_t length)> fails) {
     fails_read_ = std::move(fails);
@@ -69,6 +77,8 @@ class SimulatedDisk {
   std::function<bool(uint64_t, uint64_t)> fails_read_;
   bool is_superblock_hanging_ = false;
   bool has_failed_ = false;
+  bool is_disconnected_ = false;
+  bool is_awaiting_reconnection_ = false;
   std::vector<LoggedWrite> writes_;
   std::string written_bytes_;  // The data of `writes_`, concatenated.
   size_t durable_length_ = 0;  // Of `written_bytes_`.

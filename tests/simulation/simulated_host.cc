@@ -4,6 +4,7 @@
 
 #include "metadata/metadata_service.h"
 #include "migration/migration_worker.h"
+#include "storage_server/disk_supervisor.h"
 #include "storage_server/storage_shard.h"
 
 namespace fairfs {
@@ -41,6 +42,8 @@ void SimulatedHost::SetPaused(bool is_paused) {
 
 struct StorageHost::Components {
   std::vector<std::shared_ptr<BlockDevice>> devices;
+  std::vector<uint32_t> open_counts;
+  std::deque<DiskSupervisor> supervisors;
   std::unique_ptr<MigrationWorker> worker;
   std::optional<StorageShard> shard;
 };
@@ -55,14 +58,11 @@ StorageHost::~StorageHost() { Kill(); }
 
 void StorageHost::StartComponents() {
   components_ = std::make_unique<Components>();
-  std::vector<ShardDisk> shard_disks;
   for (SimulatedDisk& disk : disks_) {
     components_->devices.push_back(
         disk.OpenDevice(executor(), [this] { return context().scheduler.GetTime(); }));
-    shard_disks.push_back({.slot = static_cast<uint32_t>(shard_disks.size()),
-                           .device = components_->devices.back().get(),
-                           .is_flash = disk.is_flash()});
   }
+  components_->open_counts.resize(disks_.size());
   ShardOptions options;
   options.server = id_;
   options.failure_domain = name();
@@ -78,8 +78,47 @@ void StorageHost::StartComponents() {
     options.migrate_segment = std::bind_front(&MigrationWorker::MigrateSegment, components_->worker.get());
   }
   options.disk.scrub_period = context().scrub_period.value_or(options.disk.scrub_period);
-  components_->shard.emplace(executor(), transport(), std::move(options), std::move(shard_disks));
+  components_->shard.emplace(executor(), transport(), std::move(options), std::vector<ShardDisk>());
+  for (uint32_t slot = 0; slot < disks_.size(); ++slot) {
+    const auto close_disk = [this, slot](uint32_t, Task done) {
+      components_->shard->CloseDisk(slot, [this, slot, done = std::move(done)]() mutable {
+        components_->devices[slot].reset();
+        done();
+      });
+    };
+    components_->supervisors
+        .emplace_back(executor(),
+                      DiskSupervisor::Actions{
+                          fmt::format("slot {}", slot), [this, slot] { ReopenDisk(slot); },
+                          [this, slot](uint32_t, uint64_t uuid) { StartDisk(slot, uuid); }, close_disk})
+        .HandleOpenedDisk(/*partition_count=*/1);
+  }
   FAIRFS_CHECK(components_->shard->Start());
+}
+
+void StorageHost::ReopenDisk(uint32_t slot) {
+  if (!disks_[slot].IsConnected()) {
+    executor().ScheduleAfter(1s, [this, slot] { ReopenDisk(slot); });
+    return;
+  }
+  components_->devices[slot] =
+      disks_[slot].OpenDevice(executor(), [this] { return context().scheduler.GetTime(); });
+  components_->supervisors[slot].HandleOpenedDisk(/*partition_count=*/1);
+}
+
+void StorageHost::StartDisk(uint32_t slot, uint64_t expected_uuid) {
+  ++components_->open_counts[slot];
+  components_->shard->AddDisk({.slot = slot,
+                               .device = components_->devices[slot].get(),
+                               .is_flash = disks_[slot].is_flash(),
+                               .expected_uuid = expected_uuid,
+                               .on_state_change = [this, slot](const Result<uint64_t>& uuid) {
+                                 components_->supervisors[slot].HandleState(/*index=*/0, uuid);
+                               }});
+}
+
+uint32_t StorageHost::GetOpenCount(uint32_t slot) const {
+  return components_ ? components_->open_counts.at(slot) : 0;
 }
 
 void StorageHost::DestroyComponents() {

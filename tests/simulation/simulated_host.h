@@ -68,6 +68,8 @@ class StorageHost final : public SimulatedHost {
   std::deque<SimulatedDisk>& disks() { return disks_; }
   // The disks in the running process's latest heartbeat.
   std::vector<DiskReport>& reports() { return reports_; }
+  // Returns how often the running process has opened the disk in `slot`.
+  uint32_t GetOpenCount(uint32_t slot) const;
 
  private:
   struct Components;
@@ -75,6 +77,8 @@ class StorageHost final : public SimulatedHost {
   void StartComponents() override;
   void DestroyComponents() override;
   void DropVolatileData(PowerLossMode mode) override;
+  void ReopenDisk(uint32_t slot);
+  void StartDisk(uint32_t slot, uint64_t expected_uuid);
 
   const ServerId id_;
   const StoreOptions store_options_;

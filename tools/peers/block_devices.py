@@ -5,6 +5,9 @@ from pathlib import Path
 
 from processes import run_command, start_daemon, wait_until
 
+# kReferenceFlashModel in src/common/cluster_config.h.
+FLASH_MODEL = {"bandwidth_mib_s": 3000, "seek_ms": 0.02, "flush_ms": 0.02, "read_concurrency": 64}
+
 
 def create_block_device(
     stack: ExitStack, binary_directory: Path, backing_path: Path, size: int, model: dict[str, float] | None
@@ -26,14 +29,18 @@ def create_block_device(
             model["bandwidth_mib_s"],
             model["seek_ms"],
             model["flush_ms"],
+            model.get("read_concurrency", 1),
         )
         wait_until(lambda: source_path.stat().st_size, f"mounting {source_path}")
         stack.callback(run_command, "umount", "--lazy", source_path)
     device = Path(
         run_command("losetup", "--find", "--show", "--sector-size=4096", "--direct-io=on", source_path)
     )
-    stack.callback(run_command, "losetup", "--detach", device)
-    Path("/sys/block", device.name, "queue/rotational").write_text("1" if model else "0")
+    # The kernel defers the detachment until the last close, so it also happens if this program is killed.
+    stack.enter_context(device.open("rb"))
+    run_command("losetup", "--detach", device)
+    is_hard_disk = model is not None and model != FLASH_MODEL
+    Path("/sys/block", device.name, "queue/rotational").write_text(str(int(is_hard_disk)))
     return device
 
 
@@ -44,12 +51,17 @@ def create_block_devices(
     count: int,
     size: int,
     model: dict[str, float] | None,
+    name_prefix: str = "disk",
 ) -> list[Path]:
-    paths = [directory / f"disk{index}" for index in range(count)]
+    paths = [directory / f"{name_prefix}{index}" for index in range(count)]
     with ThreadPoolExecutor(count) as pool:
         return list(
             pool.map(lambda path: create_block_device(stack, binary_directory, path, size, model), paths)
         )
+
+
+def is_rotational(device: Path) -> bool:
+    return Path("/sys/block", device.name, "queue/rotational").read_text().strip() == "1"
 
 
 def set_read_ahead(devices: list[Path], size_kib: int) -> None:

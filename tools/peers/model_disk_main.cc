@@ -1,12 +1,13 @@
 // Exposes the disk model as a file, through FUSE, for use behind a loop device.
 //
-// Usage: model_disk BACKING_FILE MOUNT_FILE BANDWIDTH_MIB_S SEEK_MS FLUSH_MS
+// Usage: model_disk BACKING_FILE MOUNT_FILE BANDWIDTH_MIB_S SEEK_MS FLUSH_MS READ_CONCURRENCY
 #define FUSE_USE_VERSION 314
 
 #include <fcntl.h>
 #include <fuse_lowlevel.h>
 
 #include <array>
+#include <limits>
 #include <map>
 #include <vector>
 
@@ -17,10 +18,11 @@ namespace fairfs {
 namespace {
 
 // Sorts requests as the kernel's mq-deadline elevator would. The loop driver accepts too many requests at
-// once for that elevator to have any to sort.
+// once for that elevator to have any to sort. A flash drive gets each request at once, as with no elevator.
 class Elevator {
  public:
-  explicit Elevator(BlockDevice& device) : device_(device) {}
+  Elevator(BlockDevice& device, bool is_flash)
+      : device_(device), device_depth_(is_flash ? std::numeric_limits<int>::max() : kHardDiskDepth) {}
 
   uint64_t GetSize() const { return device_.GetSize(); }
 
@@ -43,12 +45,12 @@ class Elevator {
   };
   using Queue = std::multimap<uint64_t, Access>;
 
-  static constexpr int kDeviceDepth = 2;
+  static constexpr int kHardDiskDepth = 2;
   static constexpr int kBatchSize = 16;
 
   // Reads go first and writes next, but neither for more than a batch while others wait.
   void Dispatch() {
-    while (running_count_ < kDeviceDepth && !(reads_.empty() && writes_.empty() && flushes_.empty())) {
+    while (running_count_ < device_depth_ && !(reads_.empty() && writes_.empty() && flushes_.empty())) {
       ++running_count_;
       if (!reads_.empty() && (read_run_ < 2 * kBatchSize || (writes_.empty() && flushes_.empty()))) {
         ++read_run_;
@@ -92,6 +94,7 @@ class Elevator {
   }
 
   BlockDevice& device_;
+  const int device_depth_;
   Queue reads_;
   Queue writes_;
   std::vector<fuse_req_t> flushes_;
@@ -143,11 +146,13 @@ int RunModelDisk(char** arguments) {
     fmt::print(stderr, "{}\n", backing.error().message);
     return 1;
   }
-  ModelledDevice device(
-      *loop, std::move(*backing),
-      {static_cast<uint64_t>(std::stod(arguments[3]) * kMiB),
-       ConvertFromSeconds(std::stod(arguments[4]) / 1e3), ConvertFromSeconds(std::stod(arguments[5]) / 1e3)});
-  Elevator elevator(device);
+  const DiskModel model =
+      BuildDiskModel({.bandwidth_mib_s = std::stod(arguments[3]),
+                      .seek_ms = std::stod(arguments[4]),
+                      .flush_ms = std::stod(arguments[5]),
+                      .read_concurrency = static_cast<uint32_t>(std::stoul(arguments[6]))});
+  ModelledDevice device(*loop, std::move(*backing), model);
+  Elevator elevator(device, /*is_flash=*/model.read_concurrency > 1);
   const fuse_lowlevel_ops operations = BuildOperations();
   fuse_args fuse_arguments = FUSE_ARGS_INIT(1, arguments);
   fuse_session* session = fuse_session_new(&fuse_arguments, &operations, sizeof(operations), &elevator);
@@ -166,7 +171,8 @@ int RunModelDisk(char** arguments) {
 }  // namespace fairfs
 
 int main(int argument_count, char** arguments) {
-  if (argument_count == 6) return fairfs::RunModelDisk(arguments);
-  fmt::print(stderr, "usage: model_disk BACKING_FILE MOUNT_FILE BANDWIDTH_MIB_S SEEK_MS FLUSH_MS\n");
+  if (argument_count == 7) return fairfs::RunModelDisk(arguments);
+  fmt::print(stderr,
+             "usage: model_disk BACKING_FILE MOUNT_FILE BANDWIDTH_MIB_S SEEK_MS FLUSH_MS READ_CONCURRENCY\n");
   return 2;
 }

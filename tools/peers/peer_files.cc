@@ -16,11 +16,13 @@ namespace {
 
 class CephFile final : public PeerFile {
  public:
-  CephFile(const std::string& config_path, std::string name, uint64_t stripe_unit, uint64_t stripe_count)
+  CephFile(const std::string& config_path, const std::string& pool_name, std::string name,
+           uint64_t stripe_unit, uint64_t stripe_count)
       : name_(std::move(name)), stripe_unit_(stripe_unit), stripe_count_(stripe_count) {
     FAIRFS_CHECK(rados_create(&cluster_, nullptr) == 0 &&
                  rados_conf_read_file(cluster_, config_path.c_str()) == 0);
-    FAIRFS_CHECK(rados_connect(cluster_) == 0 && rados_ioctx_create(cluster_, "data", &pool_) == 0);
+    FAIRFS_CHECK(rados_connect(cluster_) == 0 &&
+                 rados_ioctx_create(cluster_, pool_name.c_str(), &pool_) == 0);
   }
 
   ~CephFile() override {
@@ -129,9 +131,9 @@ class GlusterFile final : public PeerFile {
 
 }  // namespace
 
-std::unique_ptr<PeerFile> OpenCephFile(const std::string& config_path, const std::string& name,
-                                       uint64_t stripe_unit, uint64_t stripe_count) {
-  return std::make_unique<CephFile>(config_path, name, stripe_unit, stripe_count);
+std::unique_ptr<PeerFile> OpenCephFile(const std::string& config_path, const std::string& pool_name,
+                                       const std::string& name, uint64_t stripe_unit, uint64_t stripe_count) {
+  return std::make_unique<CephFile>(config_path, pool_name, name, stripe_unit, stripe_count);
 }
 
 std::unique_ptr<PeerFile> OpenGlusterFile(const std::string& host, const std::string& name,

@@ -93,10 +93,10 @@ void InitializeJob(const nlohmann::json& plan, const nlohmann::json& settings, D
   job.client_files.resize(settings.value("client_count", 1));
   for (auto& files : job.client_files) {
     for (const std::string name : settings.at("files")) {
-      files.push_back(
-          plan.at("system") == "ceph"
-              ? OpenCephFile(plan.at("target"), name, settings.at("stripe_unit"), settings.at("stripe_count"))
-              : OpenGlusterFile(plan.at("target"), name, job.file_size));
+      files.push_back(plan.at("system") == "ceph"
+                          ? OpenCephFile(plan.at("target"), settings.at("pool"), name,
+                                         settings.at("stripe_unit"), settings.at("stripe_count"))
+                          : OpenGlusterFile(plan.at("target"), name, job.file_size));
     }
   }
 }

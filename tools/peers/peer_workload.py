@@ -19,13 +19,14 @@ def parse_size(text: str | int) -> int:
     return int(match[1]) << {"KiB": 10, "MiB": 20, "GiB": 30}.get(match[2], 0)
 
 
-def plan_job(job: dict, settings: dict) -> tuple[dict, dict]:
+def plan_job(job: dict, settings: dict, output_pool: str) -> tuple[dict, dict]:
     """Return `job` as peer_load takes it, and the job that writes its files before the measurement."""
     is_write = job["operation"] == "write"
     writer = job if is_write else DEFAULT_PREPARATION | job.get("prepare", {})
     write_size = parse_size(writer["request_size"])
     files = {
         "name": job["name"],
+        "pool": output_pool if is_write else "data",
         "file_size": parse_size(job["file_size"]),
         "files": [f"{job['name']}-{index}" for index in range(OUTPUT_FILE_COUNT if is_write else 1)],
         "stripe_unit": parse_size(settings.get("load.stripe_unit", min(write_size, MAX_STRIPE_UNIT))),
@@ -57,7 +58,8 @@ def run_workload(
         start_us, trace = subprocess.check_output([program], input=json.dumps(plan), text=True).split("\n", 1)
         return trace, int(start_us) / 1e6
 
-    plans = [plan_job(job, settings) for job in workload["job"]]
+    output_pool = cluster.output_pool if isinstance(cluster, CephCluster) else "data"
+    plans = [plan_job(job, settings, output_pool) for job in workload["job"]]
     overwrites = settings.get("load.overwrites", False)
     run_load([preparation for job, preparation in plans if overwrites or job["operation"] == "read"], 0)
     cluster.drop_caches()

@@ -15,9 +15,12 @@ def run_command(*arguments: object) -> str:
 
 
 def start_daemon(stack: ExitStack, log_path: Path, *arguments: object) -> subprocess.Popen:
-    """Start a process that is killed when `stack` closes."""
+    """Start a process that is killed when `stack` closes.
+
+    Like a daemon of `fairfs cluster up`, it gets a session, because Linux shares the CPUs between sessions.
+    """
     with log_path.open("a") as log:
-        process = subprocess.Popen([str(argument) for argument in arguments], stdout=log, stderr=log)
+        process = subprocess.Popen(list(map(str, arguments)), stdout=log, stderr=log, start_new_session=True)
     stack.callback(process.wait)
     stack.callback(process.kill)
     return process

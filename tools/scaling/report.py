@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Print the tables of docs/scaling.md from runs of the scaled main job, and draw the scaling curves."""
+"""Print Markdown tables from runs of the scaled main job, and draw the scaling curves."""
 import argparse
 import csv
 import json

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Run one host's role in the scaled main job on separate machines. See docs/scaling.md."""
+"""Run one host's role in the scaled main job on separate machines. See tools/scaling/README.md."""
 import argparse
 import struct
 import subprocess
@@ -29,6 +29,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--first-port", type=int, default=7000)
     parser.add_argument("--disk-size", default="6GiB")
     parser.add_argument("--disks-per-server", type=int, default=1)
+    parser.add_argument("--flash-size", help="adds a file of this size to each server, in the pool flash")
     parser.add_argument("--no-disk-model", action="store_true")
     add_workload_arguments(parser)
     parser.add_argument("--mounts", type=int, default=0, help="for worker: run the jobs on this many mounts")
@@ -44,6 +45,8 @@ def build_cluster(arguments: argparse.Namespace) -> dict[str, Any]:
         {"path": f"disk-{slot}", "size": arguments.disk_size, **model}
         for slot in range(arguments.disks_per_server)
     ]
+    if arguments.flash_size:
+        disks.append({"path": "flash", "size": arguments.flash_size, "pool": "flash"})
     return {
         "security": {"key_file": str(arguments.key_file.resolve())},
         "etcd": [

@@ -4,6 +4,7 @@ Node 1 appends a record to a file. Node 0 then maps the record, stores into it, 
 Another process of node 0, which shares its CPU with busy ones, makes hard links to the file (as `cp -al`
 does), or with --chmod sets its mode. It has nice value 19, or 0 with --normal-priority.
 With --copy node 0 copies the record with copy_file_range instead of storing.
+With --outside-namespace node 0's mount has its own PID namespace, and that process has SCHED_IDLE.
 With --control it works on another file.
 """
 import collections
@@ -18,7 +19,8 @@ from harness.script import IS_CONTROL, exit_with_verdict
 
 RECORD_SIZE = 4096
 DURATION_S = 40
-BUSY_PROCESS_COUNT = 24 if "--normal-priority" in sys.argv else 4
+IS_OUTSIDE_NAMESPACE = "--outside-namespace" in sys.argv
+BUSY_PROCESS_COUNT = 24 if "--normal-priority" in sys.argv else 12 if IS_OUTSIDE_NAMESPACE else 4
 CPU = sorted(os.sched_getaffinity(0))[os.getpid() % len(os.sched_getaffinity(0))]
 OUTCOMES = {0: "kept", 3: "lost", 4: "false end of file", -7: "SIGBUS"}
 
@@ -32,6 +34,8 @@ def use_cpu(deadline):
 def change_metadata(path, deadline):
     os.sched_setaffinity(0, [CPU])
     os.nice(0 if "--normal-priority" in sys.argv else 19)
+    if IS_OUTSIDE_NAMESPACE:
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     while time.monotonic() < deadline:
         if "--chmod" in sys.argv:
             os.chmod(path, 0o644)
@@ -60,7 +64,8 @@ def update_record(local_path, remote_path, offset):
 
 counts = collections.Counter()
 with LocalCluster() as cluster:
-    paths = [cluster.start_mount(name) / "data" for name in ("m0", "m1")]
+    prefix = ["unshare", "--pid", "--fork", "--kill-child"] if IS_OUTSIDE_NAMESPACE else []
+    paths = [cluster.start_mount("m0", prefix=prefix) / "data", cluster.start_mount("m1") / "data"]
     changed_path = paths[0].with_name("other") if IS_CONTROL else paths[0]
     paths[0].touch()
     changed_path.touch()
