@@ -6,7 +6,7 @@
 
 namespace fairfs {
 
-inline constexpr uint32_t kMetadataFormatVersion = 5;
+inline constexpr uint32_t kMetadataFormatVersion = 6;
 // Each format since this one has only added tables and appended fields, so its records are read unchanged.
 inline constexpr uint32_t kOldestMetadataFormatVersion = 2;
 

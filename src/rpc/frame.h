@@ -10,7 +10,7 @@
 namespace fairfs {
 
 inline constexpr size_t kFrameHeaderSize = 32;
-inline constexpr uint8_t kWireVersion = 4;
+inline constexpr uint8_t kWireVersion = 5;
 
 enum class FrameKind : uint8_t {
   kRequest = 1,
