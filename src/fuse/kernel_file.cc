@@ -75,7 +75,14 @@ void KernelFile::AddHandle(std::shared_ptr<MountHandle> handle, uint64_t grant_n
       context_.executor.Post([self] { self->FinishStep(); });
     });
   }
-  if (done) step_waiters_.push_back(std::move(done));
+  if (done) {
+    ++waiting_open_count_;
+    open_time_ = GetTime();
+    step_waiters_.emplace_back([this, done = std::move(done)]() mutable {
+      --waiting_open_count_;
+      done();
+    });
+  }
   if (is_writable && CountWritableHandles() >= kMinCrowdSize && (!IsExact() || is_shared_ || size() == 0))
     AllowParallelWrites();
   Advance();
@@ -84,7 +91,10 @@ void KernelFile::AddHandle(std::shared_ptr<MountHandle> handle, uint64_t grant_n
 void KernelFile::RemoveHandle(const MountHandle& handle) {
   std::erase_if(handles_, [&](const auto& other) { return other.get() == &handle; });
   UpdateWatch();
-  if (handles_.empty()) return context_.read_cache.HasKeptHandle(file_) ? EndLease() : ReleaseLease();
+  if (handles_.empty()) {
+    size_.DiscardRunningCalls();
+    return context_.read_cache.HasKeptHandle(file_) ? EndLease() : ReleaseLease();
+  }
   // The leader has ended the right to write.
   if (handle.is_writable && CountWritableHandles() == 0) page_lease_.End();
   if (!policy_.has_parallel_writers() || CountWritableHandles() > 1) return;
@@ -141,9 +151,14 @@ bool KernelFile::PrefersUnboundedSize() const {
          HasHandle([](const MountHandle& handle) { return handle.has_hidden_write_flags; });
 }
 
+bool KernelFile::IsOpenWaiting() const {
+  return waiting_open_count_ != 0 && GetTime() - open_time_ < kLeaderUnreachableTime &&
+         !leases_.IsLeaderUnreachable();
+}
+
 bool KernelFile::ShouldTryLease() const {
-  return NeedsSize() && !PrefersUnboundedSize() && !is_handle_lost_ && leases_.IsValid() &&
-         !leases_.IsPollFailing() && policy_.IsAttemptDue(GetTime());
+  return NeedsSize() && !PrefersUnboundedSize() && !is_handle_lost_ && policy_.IsAttemptDue(GetTime()) &&
+         (IsOpenWaiting() || (leases_.IsValid() && !leases_.IsPollFailing()));
 }
 
 void KernelFile::ScheduleLeaseAttempt() {
@@ -315,7 +330,9 @@ void KernelFile::AcquireLease() {
           // An expiry that the agent has yet to run would replace the exact size.
           if (!grant || !grant->has_contents || epoch != leases_.CreateTicket().epoch ||
               context_.running_expiry_count != 0) {
-            if (is_optional) return GiveUpLease();
+            const bool is_transient = grant && (grant->has_contents || grant->is_refusal_transient);
+            if (is_optional && !(is_transient && (IsOpenWaiting() || IsUnbounded()))) return GiveUpLease();
+            if (is_optional && !IsOpenWaiting()) return FinishStep();
             std::ranges::move(std::exchange(current_step_waiters_, {}), std::back_inserter(step_waiters_));
             context_.executor.ScheduleAfter(kRetryInterval, [self] { self->FinishStep(); });
             return;

@@ -173,6 +173,8 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   bool NeedsLease() const;
   // Whether this mount's writers need an unbounded size, unless pages are in use.
   bool PrefersUnboundedSize() const;
+  // Whether the reply to an open waits for the lease, also through a registration or a transient refusal.
+  bool IsOpenWaiting() const;
   // Whether an attempt to acquire the lease is due although nothing waits for it.
   bool ShouldTryLease() const;
   void ScheduleLeaseAttempt();
@@ -265,7 +267,9 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   std::vector<std::pair<CallOptions, Task>> exact_waiters_;
   std::vector<Task> step_waiters_;  // Wait until no step is needed, or the next one ends.
   std::vector<Task> current_step_waiters_;
-  uint32_t seeking_thread_id_ = 0;  // Of the last lseek.
+  uint32_t waiting_open_count_ = 0;  // Among the waiters of steps.
+  TimePoint open_time_;              // Of the last of those.
+  uint32_t seeking_thread_id_ = 0;   // Of the last lseek.
 
   std::list<ByteRange> changed_pages_;  // Of the running writes.
   std::multiset<uint64_t> write_ends_;

@@ -61,6 +61,8 @@ class KernelSize {
   void SetExact(uint64_t size, bool is_applied = false);
   void SetUnchecked() { state_ = SizeState::kUnchecked; }
   void SetUnbounded(bool is_applied_by_agent = false);
+  // After the last close, the kernel's size belongs to the object of the next open.
+  void DiscardRunningCalls() { ++version_; }
   // Whether Apply would start a change now.
   bool CanApply() const { return !Reaches(size_) || observer_.MayLowerSize(); }
   // Runs `done` once the kernel's size is not too small, and an attempt has ended to make it not too large.

@@ -189,12 +189,15 @@ Result<LeaseGrant> FileLeaseTable::Execute(Operation& operation, const AcquireLe
                       .may_write = access_leases_.TryGrantWriting(*holder, request.file)};
   }
   FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
-  if (holder == nullptr || !holder->is_caching || MayHaveUnknownWriter(*inode)) return LeaseGrant();
+  if (holder == nullptr || MayHaveUnknownWriter(*inode)) return LeaseGrant{.is_refusal_transient = true};
+  if (!holder->is_caching) return LeaseGrant();
   if (inode->writer_count > writers_.CountHandles(request.file, client)) {
-    if (storage_contact_.MayClientInferOutage()) return LeaseGrant();
+    // After a stall, the next two heartbeats of the storage servers confirm the contact again.
+    const TimePoint max_end_time = storage_contact_.GetContactTime() + kUnannouncedWriteDelay;
+    const LeaseGrant refusal{.is_refusal_transient = executor_.GetTime() < max_end_time};
+    if (storage_contact_.MayClientInferOutage()) return refusal;
     holder->sharing_time = executor_.GetTime();
-    if (holder->lease_end_time > storage_contact_.GetContactTime() + kUnannouncedWriteDelay)
-      return LeaseGrant();
+    if (holder->lease_end_time > max_end_time) return refusal;
   }
   const auto file = files_.find(request.file);
   const size_t holder_count = file == files_.end() ? 0 : file->second[LeaseKind::kContents].size();

@@ -53,8 +53,9 @@ struct LeaseGrant {
   uint64_t number = 0;  // A release names it, so that a delayed release does not end a later lease.
   bool has_contents = false;
   bool has_write = false;
-  bool has_other_writers = false;  // With kContents: their writes will bring notices.
-  bool may_write = false;          // See AccessRights.
+  bool has_other_writers = false;     // With kContents: their writes will bring notices.
+  bool may_write = false;             // See AccessRights.
+  bool is_refusal_transient = false;  // Without kContents: its cause normally ends within kLeaseExpiryTime.
 };
 
 enum class NoticeKind : uint8_t {
@@ -146,6 +147,9 @@ struct PollLeasesRequest {
   uint64_t received_sequence = 0;
   std::vector<NoticeAcknowledgement> acknowledgements;
   std::vector<LeaseRelease> releases;
+  // Since its last poll, the holder has dropped or written back pages that a notice waits for. Its
+  // unacknowledged notices then count as sent now.
+  bool has_progress = false;
 };
 
 // kContents is granted once the other clients have given up kWrite. For kWrite, the reply is sent once the
