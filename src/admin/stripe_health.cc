@@ -2,11 +2,24 @@
 
 #include "common/parse.h"
 #include "erasure/set_health.h"
+#include "replication/attachment.h"
 
 namespace fairfs {
 
+std::string DescribeChunkListing(const ClusterMap& map) {
+  const std::vector<DiskId> disks = ListDisksHidingBases(map);
+  if (disks.empty()) return "encoded data is unavailable while the restored metadata lists the disks' chunks";
+  return fmt::format(
+      "encoded data is unavailable until the restored metadata has listed the chunks of disks {}; start "
+      "them, "
+      "or run `fairfs metadata attach --force` if they are permanently lost",
+      fmt::join(disks, ", "));
+}
+
 Json DescribeStripes(const ClusterStatus& status, std::vector<std::string>& problems) {
   const StripeHealth& health = status.stripes;
+  if (status.are_code_tables_detached && std::ranges::none_of(status.map.groups, IsDetached))
+    problems.push_back(DescribeChunkListing(status.map));
   if (health.degraded_count != 0) {
     problems.push_back(
         fmt::format("{} stripes of encoded data lack a chunk, and {} of them cannot lose another",

@@ -8,6 +8,9 @@ namespace fairfs {
 // Returns the field "stripes" of `fairfs status --json`, and appends to `problems`.
 Json DescribeStripes(const ClusterStatus& status, std::vector<std::string>& problems);
 
+// Returns the problem of a cluster with ClusterStatus::are_code_tables_detached.
+std::string DescribeChunkListing(const ClusterMap& map);
+
 // Returns a line for `fairfs status`, from that field.
 std::string FormatStripes(const Json& stripes);
 

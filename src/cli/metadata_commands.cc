@@ -6,6 +6,7 @@
 #include <set>
 #include <thread>
 
+#include "admin/stripe_health.h"
 #include "cli/commands.h"
 #include "cluster/absent_members.h"
 #include "cluster/admin_client.h"
@@ -14,6 +15,7 @@
 #include "common/parse.h"
 #include "common/shard_assignment.h"
 #include "metadata/backup.h"
+#include "replication/attachment.h"
 
 namespace fairfs {
 namespace {
@@ -106,6 +108,26 @@ Result<void> TryAttach(AdminClient& client, bool is_forced, const Arguments& arg
   return {};
 }
 
+// The listing takes time in proportion to the chunks, so only a wait for offline disks has a timeout.
+Result<void> WaitForCodeTables(AdminClient& client, const Arguments& arguments) {
+  auto deadline = std::chrono::steady_clock::now() + kAttachTimeout;
+  while (true) {
+    const Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{}, kAttachTimeout);
+    FAIRFS_RETURN_IF_ERROR(status);
+    if (!status->are_code_tables_detached) return {};
+    const auto now = std::chrono::steady_clock::now();
+    if (ListDisksHidingBases(status->map).empty()) {
+      deadline = now + kAttachTimeout;
+    } else if (arguments.keeps_offline_disks) {
+      fmt::print("Warning: {}\n", DescribeChunkListing(status->map));
+      return {};
+    } else if (now >= deadline) {
+      return MakeError(ErrorCode::kUnavailable, "{}", DescribeChunkListing(status->map));
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
 Result<void> Attach(const GlobalOptions& options, bool is_forced, const Arguments& arguments) {
   const auto client = AdminClient::Connect(options.config_path);
   if (!client) return ForwardError(client);
@@ -117,8 +139,8 @@ Result<void> Attach(const GlobalOptions& options, bool is_forced, const Argument
     const auto now = std::chrono::steady_clock::now();
     const bool is_last = now >= (is_forced ? deadline + kAttachTimeout : deadline);
     Result<void> attached = TryAttach(**client, is_forced && now >= deadline, arguments, reported_disks);
-    if (attached || is_last || ClassifyError(attached.error().code) == ErrorClass::kPermanent)
-      return attached;
+    if (attached) return WaitForCodeTables(**client, arguments);
+    if (is_last || ClassifyError(attached.error().code) == ErrorClass::kPermanent) return attached;
     std::this_thread::sleep_for(kPollInterval);
   }
 }
@@ -156,7 +178,7 @@ void RegisterCommands(Command root) {
         return {};
       });
 
-  metadata.AddSubcommand("attach", "Finish a restore: find the disks that hold each replica group")
+  metadata.AddSubcommand("attach", "Finish a restore: find the disks that hold the data")
       .AddOption("--force", arguments->is_forced, "Give up any data that only offline disks hold")
       .AddOption("--drained-server", arguments->drained_servers,
                  "The indexes of storage servers that have been drained and switched off")

@@ -192,10 +192,8 @@ class BackupWriter {
     std::string changes;
     for (const ObjectSummary& summary : objects) {
       const ObjectId& object = summary.object;
-      const BackupObjectRecord record{summary.damage == ObjectDamage::kNone ? summary.data_end : 0,
-                                      summary.digest};
       AppendChange(MakeKey(Table::kBackupObject, object.file, backup_id_, object.segment, object.group),
-                   Encode(record), changes);
+                   Encode(BuildBackupObjectRecord(summary)), changes);
       if (changes.size() >= kMiB) FAIRFS_RETURN_IF_ERROR(WriteFrame(file, std::exchange(changes, {}), path_));
     }
     return changes.empty() ? Result<void>() : WriteFrame(file, changes, path_);
@@ -209,7 +207,7 @@ class BackupWriter {
     for (size_t index = 0; status && index < status->map.groups.size();) {
       const GroupInfo& group = status->map.groups[index];
       if (const auto objects = ListObjectsWithData(*loop_, *transport_, status->map, group)) {
-        for (const ObjectSummary& summary : *objects) digests[summary.object.file.value] += summary.digest;
+        for (const ObjectSummary& summary : *objects) digests[summary.object.file.value].AddObject(summary);
         if (object_file != nullptr) FAIRFS_RETURN_IF_ERROR(WriteObjectRecords(object_file, *objects));
         ++index;
         progress_time = loop_->GetTime();
@@ -242,8 +240,8 @@ class BackupWriter {
       const auto earlier = earlier_digests_->find(inode.GetId().value);
       const auto later = later_digests_->find(inode.GetId().value);
       const bool is_unchanged = earlier != earlier_digests_->end() && later != later_digests_->end() &&
-                                earlier->second == later->second && inode.writer_count == 0;
-      inode.backup_digest = is_unchanged ? earlier->second : 0;
+                                earlier->second.HasSameData(later->second) && inode.writer_count == 0;
+      inode.backup_digest = is_unchanged ? later->second.digest : 0;
       inode.backup_id = backup_id_;
       if (inode.attributes.size != 0 && !has_stat_timed_out_ && later == later_digests_->end()) {
         // A deletion or a truncation since the snapshot may have removed the data.

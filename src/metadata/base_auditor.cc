@@ -1,5 +1,8 @@
 #include "metadata/base_auditor.h"
 
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
 #include "common/concurrent_loop.h"
 #include "metadata/bases.h"
 #include "protocol/retirement.h"
@@ -73,7 +76,78 @@ void AppendUncoveredRanges(const SegmentBases& segment, ByteRange range, std::ve
   if (range.begin < range.end) ranges.push_back(range);
 }
 
+// Returns the parts of `range` that lie on `group`.
+std::vector<ByteRange> ListGroupRanges(const StripeMap& map, GroupId group, ByteRange range) {
+  std::vector<ByteRange> ranges;
+  const uint64_t unit = map.layout().stripe_unit;
+  for (uint64_t offset = AlignDown(range.begin, unit); offset < range.end; offset += unit) {
+    if (map.GetGroup(offset) == group)
+      ranges.push_back({std::max(offset, range.begin), std::min(offset + unit, range.end)});
+  }
+  return ranges;
+}
+
+// Returns the most bytes that the object of `group` can have given to `bases` since the backup.
+uint64_t CountEvictableBytes(Transaction& transaction, SegmentId segment, const StripeMap& map, GroupId group,
+                             const std::vector<Candidate>& bases) {
+  uint64_t byte_count = 0;
+  for (const auto& [base, found] : bases) {
+    // A committed base has an attempt until its evictions have ended.
+    if (found == nullptr && !transaction.Get<AttemptRecord>(MakeAttemptKey({segment, base.id}))) continue;
+    for (const ByteRange& data_range : base.data_ranges) {
+      for (const ByteRange& range : ListGroupRanges(map, group, data_range))
+        byte_count += range.end - range.begin;
+    }
+  }
+  return byte_count;
+}
+
+// Returns the first offset at which the objects may have had data on top of `base`.
+uint64_t FindFirstOverwritable(const BaseRecord& base) {
+  uint64_t offset = std::max(base.range.begin, base.retired_end);
+  for (const BaseReopening& reopening : base.reopenings) offset = std::min(offset, reopening.begin);
+  return offset;
+}
+
+// Without a truncation or a move, an object loses bytes only to a base or with its group's disks. The restore
+// has forgotten such a loss, after which the backup's bases would serve the bytes from before an overwrite.
+void RecordLostOverwrites(Transaction& transaction, Inode& inode, const SegmentLayout& layout,
+                          const std::map<GroupId, uint64_t>& data_bytes, std::vector<Candidate>& bases) {
+  if (!inode.backup_id) return;
+  const StripeMap map(layout);
+  for (const GroupId group : ListLayoutGroups(layout)) {
+    const std::string key =
+        MakeKey(Table::kBackupObject, inode.GetId(), *inode.backup_id, layout.index, group);
+    std::optional<BackupObjectRecord> backup = transaction.Get<BackupObjectRecord>(key);
+    if (!backup || backup->data_bytes <= data_bytes.at(group)) continue;
+    const uint64_t missing_bytes = std::exchange(backup->data_bytes, 0) - data_bytes.at(group);
+    // A repeated audit cannot tell which bases this one has adopted.
+    transaction.Put(key, *backup);
+    if (missing_bytes <= CountEvictableBytes(transaction, {inode.GetId(), layout.index}, map, group, bases))
+      continue;
+    MarkModified(inode);
+    ByteRange range = GetSegmentRange(layout.index, inode.segment_size);
+    range.end = std::min(range.end, std::max(inode.attributes.size, backup->data_end));
+    std::ranges::copy(ListGroupRanges(map, group, range), std::back_inserter(inode.lost_ranges));
+    for (auto& [base, found] : bases) {
+      const uint64_t offset = FindFirstOverwritable(base);
+      if (found == nullptr && offset < base.range.end) DistrustBase(base, offset);
+    }
+  }
+}
+
 }  // namespace
+
+void ClearSetIdBitsAsWrite(Inode& inode) {
+  uint32_t& mode = inode.attributes.mode;
+  mode &= ~(S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
+}
+
+void MarkModified(Inode& inode) {
+  inode.attributes.modification_time = inode.attributes.change_time;
+  // The data may be that of another user, whose write had cleared these bits.
+  ClearSetIdBitsAsWrite(inode);
+}
 
 Coroutine BaseAuditor::AuditSegment(SegmentAudit audit, Callback<AuditedBases> done) {
   const auto load = [&](Transaction& transaction) -> std::optional<std::pair<Inode, SegmentLayout>> {
@@ -105,7 +179,7 @@ Coroutine BaseAuditor::AuditSegment(SegmentAudit audit, Callback<AuditedBases> d
   if (!inspected) co_return done(ForwardError(inspected));
   Result<AuditedBases> audited = MakeError(ErrorCode::kUnavailable, "file {} has changed", audit.file);
   if (Transaction transaction(state_); auto loaded = load(transaction)) {
-    audited = ApplyFindings(transaction, loaded->first, std::move(loaded->second), findings);
+    audited = ApplyFindings(transaction, loaded->first, std::move(loaded->second), audit, findings);
     transaction.Submit();
   }
   done(std::move(audited));
@@ -114,6 +188,7 @@ Coroutine BaseAuditor::AuditSegment(SegmentAudit audit, Callback<AuditedBases> d
 Coroutine BaseAuditor::InspectObject(ObjectId object, const StripeMap& map, ObjectFindings& findings,
                                      Callback<void> done) {
   const bool is_in_layout = std::ranges::binary_search(ListLayoutGroups(map.layout()), object.group);
+  uint64_t& data_bytes = findings.data_bytes[object.group];
   for (uint64_t offset = 0; offset < kMaxFileSize;) {
     const GroupInfo& group = cluster_.committed_map().groups[object.group.value];
     const DiskInfo& primary = cluster_.committed_map().disks[group.members.front().disk.value];
@@ -130,6 +205,7 @@ Coroutine BaseAuditor::InspectObject(ObjectId object, const StripeMap& map, Obje
       // Bases begin and end at these bounds.
       const ByteRange range{AlignDown(extent.offset, kMaxStripeUnit), AlignUp(extent.end(), kMaxStripeUnit)};
       if (is_in_layout) findings.extents.push_back(range);
+      if (!extent.is_hole) data_bytes += extent.length;
       if (!extent.is_hole && map.GetGroup(extent.offset) != object.group)
         findings.moved_extents.push_back(range);
     }
@@ -140,29 +216,50 @@ Coroutine BaseAuditor::InspectObject(ObjectId object, const StripeMap& map, Obje
   done({});
 }
 
-AuditedBases BaseAuditor::ApplyFindings(Transaction& transaction, Inode& inode, SegmentLayout layout,
-                                        const ObjectFindings& findings) {
+bool BaseAuditor::HasCodeOfTable(const BaseRecord& base) const {
+  const CodeSetTable* table = cluster_.map().FindCodeTable(base.sets.table);
+  return table != nullptr && table->code == base.code;
+}
+
+Result<AuditedBases> BaseAuditor::ApplyFindings(Transaction& transaction, Inode& inode, SegmentLayout layout,
+                                                const SegmentAudit& audit, const ObjectFindings& findings) {
   const FileId file = inode.GetId();
   const SegmentBases restored = layout.bases;
   // A truncation that the backup had left unfinished has raised the floor above every base.
   const BaseId floor = inode.has_restored_truncation ? BaseId{} : restored.floor;
   std::vector<Candidate> candidates;
   candidates.reserve(restored.bases.size());
-  for (const BaseRecord& base : restored.bases) candidates.push_back({base});
+  // A table gets another code only if the disks have no chunk of its committed bases.
+  for (const BaseRecord& base : restored.bases) {
+    if (HasCodeOfTable(base)) candidates.push_back({base});
+  }
   for (const FoundBase* found : chunks_.FindBases(file, layout.index)) {
     const BaseRecord& base = found->description.base;
-    const CodeSetTable* table = cluster_.map().FindCodeTable(base.sets.table);
     const BaseState state = GetBaseState(transaction, base.id);
     if (base.id > floor && state != BaseState::kCommitted && state != BaseState::kDeleting &&
-        table != nullptr && table->code == base.code && IsAdoptable(*found, restored, findings.evictions))
+        IsAdoptable(*found, restored, findings.evictions))
       candidates.push_back({base, found});
   }
+  std::vector<Candidate> selected = SelectBases(std::move(candidates), findings.evictions);
+  for (const Candidate& candidate : selected) {
+    if (HasCodeOfTable(candidate.base)) continue;
+    // The end of the audit would let the disks delete its chunks.
+    const std::string message = fmt::format(
+        "file {} cannot be restored: its base {} has the code {}, and code table {} has another", file,
+        candidate.base.id, FormatErasureCode(candidate.base.code), candidate.base.sets.table);
+    spdlog::error("{}", message);
+    return MakeError(ErrorCode::kUnavailable, "{}", message);
+  }
+  if (!audit.has_lost_generation && !inode.has_restored_truncation)
+    RecordLostOverwrites(transaction, inode, layout, findings.data_bytes, selected);
 
   uint64_t lost_version = 0;
   for (const GroupId group : ListLayoutGroups(layout))
     lost_version = std::max(lost_version, cluster_.map().groups[group.value].lost_version);
   layout.bases = {GetLastBaseId(transaction)};
-  for (auto& [base, found] : SelectBases(std::move(candidates), findings.evictions)) {
+  for (auto& [base, found] : selected) {
+    // The objects need not show a write that has migrated, because eviction records expire.
+    if (found != nullptr && base.modification_time != inode.attributes.modification_time) MarkModified(inode);
     if (found != nullptr) cluster_.AdoptChunks(PlanChunkAdoption(cluster_.map(), *found));
     AdoptBase(transaction, file, layout.index, base.id);
     // The disks refuse every client from before the restore, so the objects stay as empty as they are.
@@ -177,6 +274,7 @@ AuditedBases BaseAuditor::ApplyFindings(Transaction& transaction, Inode& inode, 
   for (const BaseRecord& base : restored.bases) {
     if (std::ranges::count(layout.bases.bases, base.id, &BaseRecord::id) == 0)
       RetireBase(transaction, file, layout.index, base);
+    if (!HasCodeOfTable(base)) AppendUncoveredRanges(layout.bases, base.range, inode.lost_ranges);
   }
   for (const EvictionRecord& record : findings.evictions) {
     if (record.base > restored.floor) AppendUncoveredRanges(layout.bases, record.range, inode.lost_ranges);
@@ -184,11 +282,9 @@ AuditedBases BaseAuditor::ApplyFindings(Transaction& transaction, Inode& inode, 
   inode.lost_ranges = MergeRanges(std::move(inode.lost_ranges), /*max_gap=*/0, kMaxLostRangeCount);
   StoreSegment(transaction, inode, layout);
   StoreInode(transaction, inode);
-  AuditedBases audited{.is_unchanged = true};
-  for (const BaseRecord& base : layout.bases.bases) {
+  AuditedBases audited;
+  for (const BaseRecord& base : layout.bases.bases)
     audited.data_end = std::max(audited.data_end, GetBaseDataEnd(base));
-    audited.is_unchanged &= base.modification_time == inode.attributes.modification_time;
-  }
   return audited;
 }
 

@@ -18,8 +18,11 @@ struct SegmentAudit {
 
 struct AuditedBases {
   uint64_t data_end = 0;
-  bool is_unchanged = false;  // Each was made of the contents that the file had at its modification time.
 };
+
+// Gives a restored file the modification time and mode that a write since the backup has given it.
+void MarkModified(Inode& inode);
+void ClearSetIdBitsAsWrite(Inode& inode);
 
 class BaseAuditor {
  public:
@@ -31,7 +34,8 @@ class BaseAuditor {
   bool has_adopted_tables() const { return chunks_.has_bases(); }
 
   // Submits the segment's bases, and adds the evicted ranges that have none to the lost ranges of the inode.
-  // Idempotent. Requires that the segment's groups are active.
+  // Fails without a change if a base has another code than its table. Idempotent. Requires that the segment's
+  // groups are active.
   Coroutine AuditSegment(SegmentAudit audit, Callback<AuditedBases> done);
 
   // For a file that was deleted after the backup, possibly with writes on top of the bases of `layout`.
@@ -42,12 +46,14 @@ class BaseAuditor {
     std::vector<EvictionRecord> evictions;  // Of all objects.
     std::vector<ByteRange> extents;         // Cover those of the layout's objects, holes included.
     std::vector<ByteRange> moved_extents;   // Cover the data in groups to which the layout does not map it.
+    std::map<GroupId, uint64_t> data_bytes;
   };
 
   Coroutine InspectObject(ObjectId object, const StripeMap& map, ObjectFindings& findings,
                           Callback<void> done);
-  AuditedBases ApplyFindings(Transaction& transaction, Inode& inode, SegmentLayout layout,
-                             const ObjectFindings& findings);
+  bool HasCodeOfTable(const BaseRecord& base) const;
+  Result<AuditedBases> ApplyFindings(Transaction& transaction, Inode& inode, SegmentLayout layout,
+                                     const SegmentAudit& audit, const ObjectFindings& findings);
 
   SpeculativeState& state_;
   Transport& transport_;

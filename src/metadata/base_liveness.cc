@@ -15,6 +15,10 @@ void ServeBaseLiveness(SpeculativeState& state, const ClusterState& cluster,
     return done(MakeError(ErrorCode::kUnavailable, "file system {:x} with restore_stamp {} is not this one",
                           request.file_system.id, request.file_system.restore_stamp));
   }
+  // A disk would compare its chunks with the members of the backup.
+  if (cluster.are_code_tables_detached())
+    return done(
+        MakeError(ErrorCode::kUnavailable, "the disks' chunks have not been listed since the restore"));
   Transaction transaction(state);
   const bool is_auditing = cluster.is_awaiting_attachment() || LoadCounters(transaction).needs_audit;
   const BaseId last_id = GetLastBaseId(transaction);

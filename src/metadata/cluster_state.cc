@@ -31,6 +31,10 @@ tl::unexpected<Error> MakeAttachmentError() {
   return MakeError(ErrorCode::kUnavailable, "the restored cluster awaits `fairfs metadata attach`");
 }
 
+tl::unexpected<Error> MakeChunkListingError() {
+  return MakeError(ErrorCode::kUnavailable, "the disks' chunks have not been listed since the restore");
+}
+
 template <typename Entry>
 void CollectWrites(const WriteSet& writes, Table table, std::vector<Entry>& entries, uint64_t& version) {
   ForEachWrite<Entry>(writes, table, [&](std::string_view, std::optional<Entry> entry) {
@@ -63,6 +67,8 @@ ClusterState::ClusterState(SpeculativeState& state, bool is_placement_load_aware
   first_epoch_ = counters.value_or(Counters()).first_epoch;
   loss_map_version_ = counters.value_or(Counters()).loss_map_version;
   uses_default_codes_ = !counters || counters->uses_default_codes;
+  are_code_tables_detached_ = counters && counters->are_code_tables_detached;
+  controller_.SetDiskRemovalAllowed(!are_code_tables_detached_);
   LoadCodeTables(transaction, map_);
   if (transaction.IsAborted()) map_ = {};
   committed_map_ = map_;
@@ -99,7 +105,8 @@ void ClusterState::RunController() {
   ClusterMapUpdate changes = controller_.PlanChanges(map_, state_.executor().GetTime());
   code_sets_.AddRegistrationChanges(changes);
   SubmitChanges(std::move(changes));
-  if (!is_awaiting_attachment_) SubmitChanges(code_sets_.PlanChanges(uses_default_codes_));
+  if (!is_awaiting_attachment_ && !are_code_tables_detached_)
+    SubmitChanges(code_sets_.PlanChanges(uses_default_codes_));
   recent_file_count_ = 0;
   burst_placements_.clear();
   disk_statuses_.resize(map_.disks.size());
@@ -159,6 +166,7 @@ Result<void> ClusterState::SetDiskMode(DiskId id, DiskMode mode) {
   if (disk.mode == DiskMode::kRemoved) {
     return MakeError(ErrorCode::kInvalidArgument, "disk {} has been removed; format it to add it again", id);
   }
+  if (mode == DiskMode::kRemoved && are_code_tables_detached_) return MakeChunkListingError();
   const auto member_count = std::ranges::count_if(
       map_.groups, [&](const GroupInfo& group) { return group.FindMember(id) != nullptr; });
   if (mode == DiskMode::kRemoved && member_count != 0) {
@@ -182,6 +190,7 @@ Result<void> ClusterState::SetMaintenance(const SetMaintenanceRequest& request) 
 
 Result<void> ClusterState::SetPoolCode(const SetPoolCodeRequest& request) {
   if (is_awaiting_attachment_) return MakeAttachmentError();
+  if (are_code_tables_detached_) return MakeChunkListingError();
   Result<ClusterMapUpdate> changes = code_sets_.SetPoolCode(request.pool, request.code);
   FAIRFS_RETURN_IF_ERROR(changes);
   SubmitChanges(std::move(*changes));
@@ -244,14 +253,16 @@ Result<void> ClusterState::AttachGroups(const AttachGroupsRequest& request) {
   Result<std::vector<GroupInfo>> groups =
       PlanAttachment(map_, controller_, first_epoch_, request.required_disks);
   if (!groups) return ForwardError(groups);
-  if (groups->empty()) return {};
-  Transaction witnesses(state_);
-  StoreDeletionWitnesses(witnesses, map_, controller_, *groups);
-  witnesses.Submit();
-  SubmitChanges({.groups = std::move(*groups)});
-  Transaction attachment(state_);
-  RecordAttachment(attachment, map_);
-  attachment.Submit();
+  if (groups->empty() && !are_code_tables_detached_) return {};
+  if (!groups->empty()) {
+    Transaction witnesses(state_);
+    StoreDeletionWitnesses(witnesses, map_, controller_, *groups);
+    witnesses.Submit();
+    SubmitChanges({.groups = std::move(*groups)});
+    Transaction attachment(state_);
+    RecordAttachment(attachment, map_);
+    attachment.Submit();
+  }
   if (!request.keeps_offline_disks) SubmitChanges({.disks = RemoveAbandonedDisks(map_)});
   // Only a removed disk tells that its server may be switched off.
   for (const ServerId server : request.drained_servers) {
@@ -263,6 +274,17 @@ Result<void> ClusterState::AttachGroups(const AttachGroupsRequest& request) {
     SubmitChanges({.disks = {disk}});
   }
   return {};
+}
+
+void ClusterState::AttachCodeTables(ClusterMapUpdate changes) {
+  SubmitChanges(std::move(changes));
+  if (!std::exchange(are_code_tables_detached_, false)) return;
+  controller_.SetDiskRemovalAllowed(true);
+  Transaction transaction(state_);
+  Counters counters = LoadCounters(transaction);
+  counters.are_code_tables_detached = false;
+  transaction.Put(MakeKey(Table::kCounters), counters);
+  transaction.Submit();
 }
 
 Result<void> ClusterState::ValidatePolicy(const LayoutPolicy& policy) const {

@@ -34,6 +34,10 @@ class ClusterState {
   void RaiseExpiryFloors(const std::set<GroupId>& ids);
   void AdoptDisk(uint64_t uuid) { controller_.AdoptDisk(uuid); }
   bool is_awaiting_attachment() const { return is_awaiting_attachment_; }
+  // See Counters. Meanwhile no table is created or changed, and no disk that is up is removed.
+  bool are_code_tables_detached() const { return are_code_tables_detached_; }
+  // `changes` are from PlanTableAdoption.
+  void AttachCodeTables(ClusterMapUpdate changes);
 
   Result<void> SetPoolCode(const SetPoolCodeRequest& request);
   Result<void> AcceptChunkLoss(const std::vector<DiskId>& lost_disks);
@@ -95,6 +99,7 @@ class ClusterState {
   MembershipController controller_;
   CodeSetController code_sets_;
   bool uses_default_codes_ = false;
+  bool are_code_tables_detached_ = false;
   absl::flat_hash_map<uint64_t, DiskContact> contacts_;  // By uuid.
   std::vector<PlacementDisk> disk_statuses_;             // Indexed by disk id.
   PoolPlacer placer_;

@@ -4,6 +4,18 @@
 
 namespace fairfs {
 
+void DataDigest::AddObject(const ObjectSummary& summary) {
+  digest += summary.digest;
+  extent_digest += summary.extent_digest;
+  data_end = std::max(data_end, summary.data_end);
+}
+
+BackupObjectRecord BuildBackupObjectRecord(const ObjectSummary& summary) {
+  const bool is_intact = summary.damage == ObjectDamage::kNone;
+  return {is_intact ? summary.data_end : 0, summary.digest, summary.extent_digest,
+          is_intact ? summary.data_bytes : 0};
+}
+
 Result<std::vector<ObjectSummary>> ListObjectsWithData(EventLoop& loop, Transport& transport,
                                                        const ClusterMap& map, const GroupInfo& group) {
   constexpr Duration kListTimeout = 2s;

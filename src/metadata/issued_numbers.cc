@@ -69,6 +69,7 @@ Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view val
     case Table::kCounters:
       return UpdateRecord<Counters>(value, [&](Counters& counters) {
         counters.needs_audit = true;
+        counters.are_code_tables_detached = true;
         return RaiseNumber(counters.first_epoch.value, now, kEpochsPerSecond);
       });
     case Table::kInode:
@@ -114,9 +115,12 @@ Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view val
       return UpdateRecord<PoolInfo>(
           value, [&](PoolInfo& pool) { return RaiseNumber(pool.modified_version, now, kVersionsPerSecond); });
     case Table::kCodeTable:
-      // A base that a restore adopts may name a later version than the backup has.
-      return UpdateRecord<CodeSetTable>(
-          value, [&](CodeSetTable& table) { return RaiseNumber(table.version, now, kVersionsPerSecond); });
+      return UpdateRecord<CodeSetTable>(value, [&](CodeSetTable& table) {
+        // No disk repairs the sets of an unused table, so none acts on the members of the backup.
+        table.is_used = false;
+        // A base that a restore adopts may name a later version than the backup has.
+        return RaiseNumber(table.version, now, kVersionsPerSecond);
+      });
     case Table::kCodeSet:
       // A client may hold a later membership.
       return UpdateRecord<CodeSet>(value, [&](CodeSet& set) {

@@ -18,8 +18,8 @@ class Transaction;
 // the log has been rolled back.
 void SkipIssuedIds(Transaction& transaction, Executor& executor);
 
-// Returns the record `value` of `key` with its other numbers raised. A replica group is also detached from
-// its disks, and a session expires. Fails if `now` is too early to yield a higher number.
+// Returns the record `value` of `key` with its other numbers raised. A replica group or a code table is
+// also detached from its disks, and a session expires. Fails if `now` is too early to yield a higher number.
 Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view value, WallTime now);
 
 // Applies SkipIssuedNumbers to every record of `store`, which nothing else may write meanwhile.

@@ -122,7 +122,8 @@ Result<ClusterStatus> Leader::Serve(Operation& operation, const GetClusterStatus
                        .pending_deletion_count = reclaimer_.CountDeletions(),
                        .segment_move_count = mover_.move_count(),
                        .stripes = cluster_.GetStripeHealth(),
-                       .migration = migrations_.GetStatus()};
+                       .migration = migrations_.GetStatus(),
+                       .are_code_tables_detached = cluster_.are_code_tables_detached()};
 }
 
 }  // namespace fairfs

@@ -226,7 +226,7 @@ void RestoreAuditor::AuditBases(FileId file, Callback<void> done) {
           Audit& audit = audits_.at(file);
           audit.base_data_end = std::max(audit.base_data_end, bases->data_end);
           audit.has_deleted_object |= bases->data_end < segment.missing_data_end;
-          if (bases->is_unchanged) audit.digest += segment.digest_correction;
+          audit.digest += segment.digest_correction;
           next({});
         });
   };
@@ -261,11 +261,13 @@ void RestoreAuditor::RecordObject(const Inode& inode, const SegmentLayout& layou
   // The backup's unfinished truncation may have removed all of its data, or a deletion the remainder.
   const bool was_truncated = inode.has_restored_truncation && backup.data_end > inode.attributes.size;
   MigratedSegment& segment = audit.step_segments[layout.index];
-  if (reply.data_end < backup.data_end && !is_lost && !was_truncated) {
+  if (reply.data_end < backup.data_end && !is_lost && !was_truncated)
     segment.missing_data_end = std::max(segment.missing_data_end, backup.data_end);
-    if (reply.data_bytes == 0)
-      segment.digest_correction += backup.digest - (reply.data_end != 0 ? reply.digest : 0);
-  }
+  const uint64_t digest = reply.data_end != 0 ? reply.digest : 0;
+  const bool has_no_new_data = reply.data_bytes == 0 || backup.extent_digest == reply.extent_digest;
+  if (has_no_new_data && reply.data_end <= backup.data_end && !is_lost &&
+      (!was_truncated || reply.data_end == backup.data_end))
+    segment.digest_correction += backup.digest - digest;
   // The mark of a deletion from the restore of an older backup, or a truncation that may have replaced it.
   audit.has_deleted_object |=
       !inode.backup_id && is_lost && reply.generation >= restores.back().begin + kMinRestoreGenerationGap;
@@ -273,12 +275,9 @@ void RestoreAuditor::RecordObject(const Inode& inode, const SegmentLayout& layou
   if (is_lost || (was_truncated && reply.data_end == 0))
     audit.lost_ranges.push_back(GetSegmentRange(layout.index, inode.segment_size));
   audit.data_end = std::max(audit.data_end, reply.data_end);
-  if (reply.data_end != 0) audit.digest += reply.digest;
+  audit.digest += digest;
   segment.has_lost_generation |= is_lost;
   segment.has_evictions |= reply.has_evictions;
-  if (reply.has_evictions && reply.data_bytes == 0 && reply.data_end != 0 &&
-      reply.data_end == backup.data_end && !is_lost)
-    segment.digest_correction += backup.digest - reply.digest;
   // A later truncation or mark creates objects too. A truncation resets the data end of evicted data.
   audit.has_object |= reply.data_end != 0 || reply.has_evictions ||
                       (!reply.is_absent && !is_lost && !inode.has_restored_truncation);
@@ -295,18 +294,13 @@ void RestoreAuditor::ApplyAudit(Transaction& transaction, Inode& inode, Audit au
   audit.data_end = std::max(audit.data_end, audit.base_data_end);
   // The inode's sum includes the objects that an earlier restore has left outside the layout.
   if (inode.backup_id && inode.backup_digest != 0) inode.backup_digest = audit.backup_digest;
-  const bool has_new_digest = inode.backup_digest.value_or(audit.digest) != audit.digest;
-  if (has_new_digest) attributes.modification_time = attributes.change_time;
-  // The data may be that of another user, whose write had cleared these bits.
-  if (has_new_digest || audit.data_end > attributes.size ||
-      (!inode.backup_digest &&
-       (!audit.lost_ranges.empty() || (attributes.mode & (S_IWGRP | S_IWOTH)) != 0))) {
-    attributes.mode &= ~(S_ISUID | ((attributes.mode & S_IXGRP) != 0 ? S_ISGID : 0));
-  }
+  if (inode.backup_digest.value_or(audit.digest) != audit.digest || audit.data_end > attributes.size)
+    MarkModified(inode);
+  if (!inode.backup_digest && (!audit.lost_ranges.empty() || (attributes.mode & (S_IWGRP | S_IWOTH)) != 0))
+    ClearSetIdBitsAsWrite(inode);
   inode.ClearBackupFields();
   if (audit.data_end > attributes.size) {
     attributes.size = audit.data_end;
-    attributes.modification_time = attributes.change_time;
     SetChargedBytes(transaction, inode, std::max(inode.charged_bytes, attributes.size));
   }
   inode.is_unwritten &= audit.data_end == 0;

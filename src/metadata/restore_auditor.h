@@ -40,7 +40,8 @@ class RestoreAuditor {
     // The highest data end in the backup of an object that now has a lower one. It was deleted, unless its
     // eviction records have expired.
     uint64_t missing_data_end = 0;
-    // Gives the emptied objects their digests from the backup, if their bases have the same contents.
+    // Gives the objects that only evictions have changed their digests from the backup. BaseAuditor finds
+    // the writes that have migrated.
     uint64_t digest_correction = 0;
   };
 

@@ -5,12 +5,14 @@
 #include "common/concurrent_loop.h"
 #include "metadata/bases.h"
 #include "protocol/storage_messages.h"
+#include "replication/attachment.h"
 #include "replication/group_recovery.h"
 
 namespace fairfs {
 namespace {
 
 constexpr size_t kConcurrency = 128;
+constexpr uint32_t kChunksPerPage = 256;  // Each costs the leader's thread up to three reads of its store.
 constexpr Duration kTimeout = 10s;
 constexpr Duration kRetryDelay = 200ms;
 
@@ -63,7 +65,7 @@ Coroutine RestoredChunks::Run() {
   while (cluster_.is_awaiting_attachment()) co_await AwaitRetryDelay();
   const auto list_chunks = [this](size_t index, Callback<void> done) {
     const DiskInfo& disk = cluster_.map().disks[index];
-    if (!disk.is_up || listed_disks_.contains(disk.id)) return done({});
+    if (!disk.is_up || inventory_.listed_disks.contains(disk.id)) return done({});
     ListChunks(disk.id, std::move(done));
   };
   while (true) {
@@ -71,7 +73,6 @@ Coroutine RestoredChunks::Run() {
     if (HaveEnoughDisksAnswered()) break;
     co_await AwaitRetryDelay();
   }
-  ignored_bases_ = {};
 
   std::vector<FoundBase*> undescribed;
   undescribed.reserve(bases_.size());
@@ -90,11 +91,12 @@ Coroutine RestoredChunks::Run() {
   for (const auto& [id, found] : bases_) {
     if (!IsDescribed(found)) continue;
     described.push_back(&found);
-    segments_[{found.description.file, found.description.segment}].bases.push_back(&found);
+    if (!found.is_orphan)
+      segments_[{found.description.file, found.description.segment}].bases.push_back(&found);
   }
-  cluster_.AdoptChunks(PlanTableAdoption(cluster_.map(), described));
+  cluster_.AttachCodeTables(PlanTableAdoption(cluster_.map(), std::exchange(inventory_, {}), described));
   has_bases_ = true;
-  if (described.empty()) co_return;
+  if (segments_.empty()) co_return;
   spdlog::info("the disks have {} bases that the restored metadata lacks", described.size());
 
   std::set<GroupId> unlisted_groups;
@@ -116,45 +118,57 @@ Coroutine RestoredChunks::Run() {
   has_objects_ = true;
 }
 
-// Every base has chunks in two failure domains, so one that may yet return hides none.
 bool RestoredChunks::HaveEnoughDisksAnswered() const {
-  const std::vector<DiskInfo>& disks = cluster_.map().disks;
-  std::set<std::string_view> silent_domains;
-  for (const DiskInfo& disk : disks) {
-    if (listed_disks_.contains(disk.id)) continue;
-    if (disk.is_up) return false;
-    if (MayDiskReturn(disks, disk)) silent_domains.insert(disk.failure_domain);
-  }
-  return silent_domains.size() <= 1;
+  const ClusterMap& map = cluster_.map();
+  const auto is_pending = [&](const DiskInfo& disk) {
+    return disk.is_up && !inventory_.listed_disks.contains(disk.id);
+  };
+  return std::ranges::none_of(map.disks, is_pending) &&
+         ListDisksHidingBases(map, inventory_.listed_disks).empty();
 }
 
 Coroutine RestoredChunks::ListChunks(DiskId disk, Callback<void> done) {
-  for (ListChunksRequest request{disk};;) {
+  std::map<MemberId, HeldChunks> members;
+  for (ListChunksRequest request{disk, {}, kChunksPerPage};;) {
     const Result<ListChunksReply> page = co_await AwaitReply(disk, request);
-    if (!page || !RecordChunks(disk, page->chunks)) co_return done({});
+    if (!page || !RecordChunks(disk, page->chunks, members)) co_return done({});
     if (page->chunks.empty()) break;
     request.first = page->chunks.back().id;
     ++request.first.member_index;
   }
-  listed_disks_.insert(disk);
+  inventory_.listed_disks.insert(disk);
+  for (const auto& [id, held] : members) inventory_.members[id].push_back(held);
   done({});
 }
 
-bool RestoredChunks::RecordChunks(DiskId disk, const std::vector<ChunkSummary>& chunks) {
+bool RestoredChunks::RecordChunks(DiskId disk, const std::vector<ChunkSummary>& chunks,
+                                  std::map<MemberId, HeldChunks>& members) {
   Transaction transaction(state_);
   for (const ChunkSummary& chunk : chunks) {
+    if (chunk.is_unreadable) continue;
+    const auto get_counts = [&]() -> HeldChunks& {
+      return members.try_emplace({chunk.id.set, chunk.id.member_index}, HeldChunks{disk}).first->second;
+    };
     const BaseId id = chunk.id.base;
-    if (chunk.is_unreadable || ignored_bases_.contains(id)) continue;
     if (!bases_.contains(id)) {
       const BaseState state = GetBaseState(transaction, id);
-      const Result<Inode> inode = LoadInode(transaction, chunk.file);
       if (transaction.IsAborted()) return false;
-      if (state == BaseState::kCommitted || state == BaseState::kDeleting || !inode || !inode->NeedsAudit()) {
-        ignored_bases_.insert(id);
+      if (state == BaseState::kCommitted) {
+        ++get_counts().committed_count;
         continue;
       }
+      const Result<Inode> inode = LoadInode(transaction, chunk.file);
+      if (transaction.IsAborted()) return false;
+      const bool is_orphan = state == BaseState::kDeleting || !inode || !inode->NeedsAudit();
+      // A later backup may need these chunks, so no other code may get the id of their table.
+      const CodeTableId table = chunk.id.set.table;
+      if (is_orphan &&
+          (cluster_.map().FindCodeTable(table) != nullptr || !reserved_tables_.insert(table).second))
+        continue;
+      bases_[id].is_orphan = is_orphan;
     }
     bases_[id].locations.push_back({chunk.id, disk});
+    ++get_counts().found_count;
   }
   return true;
 }

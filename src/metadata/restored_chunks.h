@@ -1,9 +1,8 @@
-// Finds what migrations have written since a restored backup was made. Runs on the leader, and holds only
-// soft state. See journal/migration-restore.md.
+// Finds where the chunks are after a restore, and what migrations have written since its backup. Runs on the
+// leader, and holds only soft state. See journal/migration-restore.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <map>
 #include <set>
@@ -37,7 +36,8 @@ class RestoredChunks {
   bool HaveEnoughDisksAnswered() const;
   Coroutine ListChunks(DiskId disk, Callback<void> done);
   // Returns false if the metadata could not be read.
-  bool RecordChunks(DiskId disk, const std::vector<ChunkSummary>& chunks);
+  bool RecordChunks(DiskId disk, const std::vector<ChunkSummary>& chunks,
+                    std::map<MemberId, HeldChunks>& members);
   Coroutine DescribeBase(FoundBase& found, Callback<void> done);
   Coroutine ListObjects(GroupId group, Callback<void> done);
 
@@ -51,8 +51,8 @@ class RestoredChunks {
   SpeculativeState& state_;
   Transport& transport_;
   ClusterState& cluster_;
-  std::set<DiskId> listed_disks_;
-  absl::flat_hash_set<BaseId> ignored_bases_;
+  ChunkInventory inventory_;
+  std::set<CodeTableId> reserved_tables_;  // Those that have a FoundBase::is_orphan.
   std::map<BaseId, FoundBase> bases_;
   absl::flat_hash_map<std::pair<FileId, uint32_t>, Segment> segments_;
   bool has_bases_ = false;

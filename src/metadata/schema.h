@@ -58,7 +58,8 @@ constexpr bool IsScanned(Table table) {
          table == Table::kQuota || table == Table::kGroupQuota || table == Table::kProjectQuota ||
          table == Table::kSegment || table == Table::kExtendedAttribute || table == Table::kOtherLinks ||
          table == Table::kTrash || table == Table::kTrashExpiry || table == Table::kFileHandle ||
-         table == Table::kAttempt || table == Table::kSharedHandle || table == Table::kExpiry;
+         table == Table::kAttempt || table == Table::kSharedHandle || table == Table::kExpiry ||
+         table == Table::kBackupObject;
 }
 
 // Whether the leader acts on the table's writes when they commit.
@@ -230,6 +231,8 @@ struct BackupObjectRecord {
 
   uint64_t data_end = 0;  // Zero if the object was damaged.
   uint64_t digest = 0;
+  std::optional<uint64_t> extent_digest;  // See ObjectSummary. Absent before format 6.
+  uint64_t data_bytes = 0;                // Zero once the audit has accounted for those that are missing.
 };
 
 struct Counters {
@@ -255,6 +258,8 @@ struct Counters {
   uint64_t trash_count = 0;         // Of TrashRecords.
   uint64_t last_trash_sequence = 0;
   std::optional<Duration> lowest_trash_min_age;  // That any directory has had.
+  // From a restore until the disks' chunks are listed: the code tables do not say where chunks are.
+  bool are_code_tables_detached = false;
 };
 
 struct BaseLocation {

@@ -120,6 +120,8 @@ struct ClusterStatus {
   uint64_t segment_move_count = 0;      // Since this leader was elected.
   StripeHealth stripes;
   MigrationStatus migration;
+  // A restore has not listed the disks' chunks yet, so the code tables and `stripes` omit them.
+  bool are_code_tables_detached = false;
 };
 
 struct GetClusterStatusRequest {
@@ -167,7 +169,8 @@ struct ChangeGroupRequest {
   std::vector<DiskId> lost_disks;  // Without `replacement`: the only disks that may be given up.
 };
 
-// Gives each group that a restore has detached the disks that now hold its data as members.
+// Gives each group that a restore has detached the disks that now hold its data as members. The leader then
+// attaches the code tables; until it has, a repeated request gives up further offline disks.
 struct AttachGroupsRequest {
   static constexpr size_t kRequiredFieldCount = 1;
   FAIRFS_METADATA_REQUEST(621, EmptyReply, true, kOther);

@@ -134,6 +134,7 @@ struct DataEndReply {
   bool has_evictions = false;
   // The highest end of the appends to the file that the shard has not answered.
   uint64_t pending_append_end = 0;
+  uint64_t extent_digest = 0;  // See ObjectSummary.
 };
 
 // Sent to the primary.
@@ -245,6 +246,7 @@ struct ObjectSummary {
   uint64_t data_bytes = 0;
   uint64_t digest = 0;  // Equal for two copies if each byte has the same version in both.
   ObjectDamage damage = ObjectDamage::kNone;
+  uint64_t extent_digest = 0;  // `digest` without the eviction records, which expire.
 };
 
 struct ListObjectsReply {

@@ -129,11 +129,23 @@ std::vector<DiskInfo> RemoveAbandonedDisks(const ClusterMap& map) {
   for (DiskInfo disk : map.disks) {
     if (member_counts[disk.id.value] != 0) continue;
     const auto uses_disk = [&](const GroupInfo& group) { return group.FindMember(disk.id) != nullptr; };
-    if (disk.is_up || disk.mode != DiskMode::kActive || std::ranges::any_of(map.groups, uses_disk)) continue;
+    if (disk.is_up || disk.mode == DiskMode::kRemoved || std::ranges::any_of(map.groups, uses_disk)) continue;
+    disk.is_replaced = disk.mode == DiskMode::kActive;
     disk.mode = DiskMode::kRemoved;
-    disk.is_replaced = true;
     disks.push_back(std::move(disk));
   }
+  return disks;
+}
+
+std::vector<DiskId> ListDisksHidingBases(const ClusterMap& map, const std::set<DiskId>& listed_disks) {
+  std::vector<DiskId> disks;
+  std::set<std::string_view> domains;
+  for (const DiskInfo& disk : map.disks) {
+    if (listed_disks.contains(disk.id) || !MayDiskReturn(map.disks, disk)) continue;
+    disks.push_back(disk.id);
+    domains.insert(disk.failure_domain);
+  }
+  if (domains.size() < 2) disks.clear();
   return disks;
 }
 

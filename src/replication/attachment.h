@@ -34,4 +34,8 @@ Result<std::vector<GroupInfo>> PlanAttachment(const ClusterMap& map, const Membe
 // them drained or lost.
 std::vector<DiskInfo> RemoveAbandonedDisks(const ClusterMap& map);
 
+// Returns the offline disks that may return, if a base can have all of its chunks on them. Every base has
+// chunks in two failure domains.
+std::vector<DiskId> ListDisksHidingBases(const ClusterMap& map, const std::set<DiskId>& listed_disks = {});
+
 }  // namespace fairfs

@@ -1,21 +1,17 @@
 #include "replication/chunk_adoption.h"
 
 #include <algorithm>
-#include <map>
-#include <set>
+#include <numeric>
 
 #include "replication/code_table_editor.h"
 
 namespace fairfs {
 namespace {
 
-using FoundMembers = std::map<uint8_t, DiskId>;  // By member index.
-
 struct TableNeeds {
   ErasureCode code;
   PoolId pool;
   size_t set_count = 0;
-  std::map<uint32_t, FoundMembers> sets;
 };
 
 std::map<ChunkId, std::vector<DiskId>> GroupLocations(const FoundBase& found) {
@@ -24,32 +20,125 @@ std::map<ChunkId, std::vector<DiskId>> GroupLocations(const FoundBase& found) {
   return disks;
 }
 
-// Gives the members without chunks the disks that follow `cursor`. A later pass balances the table.
-CodeSet BuildSet(const ClusterMap& map, const TableNeeds& needs, const FoundMembers& found, size_t& cursor) {
-  std::vector<std::optional<DiskId>> disks(needs.code.GetWidth());
-  const auto has_disk = [&](DiskId disk) { return std::ranges::count(disks, disk) != 0; };
-  for (const auto& [index, disk] : found) {
-    if (index < disks.size() && !has_disk(disk)) disks[index] = disk;
+bool IsAbandoned(const DiskInfo& disk) { return !disk.is_up && disk.mode == DiskMode::kRemoved; }
+
+std::map<CodeTableId, TableNeeds> ListTableNeeds(const ClusterMap& map, const ChunkInventory& inventory,
+                                                 std::span<const FoundBase* const> bases) {
+  std::map<CodeTableId, TableNeeds> tables;
+  for (const auto& [id, holders] : inventory.members) {
+    const CodeSetTable* table = map.FindCodeTable(id.set.table);
+    if (table != nullptr && (table->is_used || std::ranges::any_of(holders, &HeldChunks::committed_count)))
+      tables.try_emplace(table->id, TableNeeds{table->code, table->pool});
   }
-  const auto count_flaws = [&](const DiskInfo& disk) {
-    const bool shares_domain = std::ranges::any_of(disks, [&](std::optional<DiskId> member) {
-      return member && map.disks[member->value].failure_domain == disk.failure_domain;
-    });
-    return std::tuple(has_disk(disk.id), disk.pool != needs.pool, shares_domain, !disk.IsPlaceable());
-  };
-  CodeSet set{.membership_version = map.version + 1};
-  for (std::optional<DiskId>& member : disks) {
-    const DiskInfo* best = nullptr;
-    for (size_t count = 0; !member && count < map.disks.size(); ++count) {
-      const DiskInfo& disk = map.disks[cursor++ % map.disks.size()];
-      if (best == nullptr || count_flaws(disk) < count_flaws(*best)) best = &disk;
-      if (count_flaws(*best) == std::tuple(false, false, false, false)) break;
+  for (const bool is_orphan : {false, true}) {
+    for (const FoundBase* found : bases) {
+      if (found->is_orphan != is_orphan) continue;
+      const BaseRecord& base = found->description.base;
+      const CodeSetTable* table = map.FindCodeTable(base.sets.table);
+      const TableNeeds first_needs =
+          table != nullptr && table->is_used
+              ? TableNeeds{table->code, table->pool}
+              : TableNeeds{base.code, map.disks[found->locations.front().disk.value].pool};
+      TableNeeds& needs = tables.try_emplace(base.sets.table, first_needs).first->second;
+      if (needs.code == base.code) needs.set_count = std::max<size_t>(needs.set_count, base.sets.ring_size);
     }
-    if (best != nullptr) member = best->id;
-    set.members.push_back({member.value_or(DiskId{})});
   }
-  return set;
+  return tables;
 }
+
+class SetBuilder {
+ public:
+  SetBuilder(const ClusterMap& map, const ChunkInventory& inventory) : map_(map), inventory_(inventory) {}
+
+  // `old` is null, or the set that `table` had with the same code.
+  CodeSet BuildSet(const CodeSetTable& table, uint32_t set_index, const CodeSet* old) {
+    const size_t width = table.code.GetWidth();
+    std::vector<MemberChunks> chunks;
+    chunks.reserve(width);
+    for (size_t index = 0; index < width; ++index)
+      chunks.push_back(FindChunks({{table.id, set_index}, static_cast<uint8_t>(index)}, old));
+    // The members that have no choice go first, and those without chunks last.
+    std::vector<size_t> order(width);
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::stable_sort(order, {}, [&](size_t index) {
+      return std::pair(chunks[index].holders.empty(), chunks[index].holders.size());
+    });
+    CodeSet set{.members = std::vector<CodeSetMember>(width), .membership_version = map_.version + 1};
+    std::vector<DiskId> chosen_disks;
+    for (const size_t index : order) {
+      CodeSetMember& member = set.members[index];
+      member.disk = ChooseDisk(table.pool, chunks[index].holders,
+                               old != nullptr ? &old->members[index] : nullptr, chosen_disks);
+      chosen_disks.push_back(member.disk);
+      member.previous_disks = chunks[index].holders;
+      std::erase(member.previous_disks, member.disk);
+      // A base has chunks on all parity members and on the first data members of each of its sets.
+      const std::span<const MemberChunks> witnesses =
+          index == 0 || index >= table.code.data_count
+              ? std::span(chunks)
+              : std::span(chunks).subspan(index, table.code.data_count - index);
+      member.has_lost_chunks = std::ranges::any_of(witnesses, [&](const MemberChunks& witness) {
+        return witness.committed_count > chunks[index].committed_count;
+      });
+      // Only the disk's own audit can tell that it has every committed chunk.
+      member.is_incomplete =
+          !member.previous_disks.empty() || std::ranges::any_of(chunks, &MemberChunks::committed_count);
+    }
+    return set;
+  }
+
+ private:
+  struct MemberChunks {
+    std::vector<DiskId> holders;   // The one with the most chunks first, and those that are not listed last.
+    uint64_t committed_count = 0;  // The highest of one holder.
+  };
+
+  MemberChunks FindChunks(MemberId id, const CodeSet* old) const {
+    std::vector<HeldChunks> listed;
+    if (const auto entry = inventory_.members.find(id); entry != inventory_.members.end())
+      listed = entry->second;
+    std::ranges::stable_sort(listed, std::greater(),
+                             [](const HeldChunks& held) { return held.committed_count + held.found_count; });
+    MemberChunks chunks;
+    for (const HeldChunks& held : listed) {
+      if (IsAbandoned(map_.disks[held.disk.value])) continue;
+      chunks.holders.push_back(held.disk);
+      chunks.committed_count = std::max(chunks.committed_count, held.committed_count);
+    }
+    if (old == nullptr) return chunks;
+    for (const DiskId disk : old->members[id.index].ListHolders()) {
+      if (!inventory_.listed_disks.contains(disk) && !IsAbandoned(map_.disks[disk.value]))
+        chunks.holders.push_back(disk);
+    }
+    return chunks;
+  }
+
+  // A member without chunks keeps its disk or gets the next suitable one. A later pass balances the table.
+  DiskId ChooseDisk(PoolId pool, const std::vector<DiskId>& holders, const CodeSetMember* old,
+                    const std::vector<DiskId>& chosen_disks) {
+    using Flaws = std::array<bool, 5>;  // The worst first.
+    std::optional<std::pair<Flaws, DiskId>> best;
+    const auto consider_disk = [&](DiskId id) {
+      const DiskInfo& disk = map_.disks[id.value];
+      const bool shares_domain = std::ranges::any_of(chosen_disks, [&](DiskId other) {
+        return map_.disks[other.value].failure_domain == disk.failure_domain;
+      });
+      const Flaws flaws{std::ranges::count(chosen_disks, id) != 0, disk.mode == DiskMode::kRemoved,
+                        disk.pool != pool, shares_domain, !disk.IsPlaceable()};
+      if (!best || flaws < best->first) best = {flaws, id};
+    };
+    std::ranges::for_each(holders, consider_disk);
+    if (best && !best->first.front()) return best->second;
+    if (old != nullptr) consider_disk(old->disk);
+    for (size_t count = 0; (!best || best->first != Flaws{}) && count < map_.disks.size(); ++count)
+      consider_disk(map_.disks[cursor_++ % map_.disks.size()].id);
+    return best ? best->second : DiskId{};
+  }
+
+  const ClusterMap& map_;
+  const ChunkInventory& inventory_;
+  size_t cursor_ = 0;
+};
 
 }  // namespace
 
@@ -62,20 +151,12 @@ bool IsDecodable(const FoundBase& found) {
   });
 }
 
-ClusterMapUpdate PlanTableAdoption(const ClusterMap& map, std::span<const FoundBase* const> bases) {
-  std::map<CodeTableId, TableNeeds> tables;
-  for (const FoundBase* found : bases) {
-    const BaseRecord& base = found->description.base;
-    TableNeeds& needs = tables[base.sets.table];
-    needs.code = base.code;
-    needs.pool = map.disks[found->locations.front().disk.value].pool;
-    needs.set_count = std::max<size_t>(needs.set_count, base.sets.ring_size);
-    for (const auto& [chunk, disk] : found->locations) needs.sets[chunk.set.index][chunk.member_index] = disk;
-  }
+ClusterMapUpdate PlanTableAdoption(const ClusterMap& map, const ChunkInventory& inventory,
+                                   std::span<const FoundBase* const> bases) {
   ClusterMapUpdate changes;
   size_t table_count = map.code_tables.size();
-  size_t cursor = 0;
-  for (auto& [id, needs] : tables) {
+  SetBuilder builder(map, inventory);
+  for (const auto& [id, needs] : ListTableNeeds(map, inventory, bases)) {
     // Ids are indexes, so the tables in between are created too, without sets.
     for (; table_count < id.value; ++table_count)
       changes.code_tables.push_back(
@@ -84,22 +165,19 @@ ClusterMapUpdate PlanTableAdoption(const ClusterMap& map, std::span<const FoundB
     const CodeSetTable* old = map.FindCodeTable(id);
     const size_t old_count = old == nullptr ? 0 : old->sets.size();
     const bool is_used = old != nullptr && old->is_used;
-    if (is_used && (old->code != needs.code || old_count >= needs.set_count)) continue;
+    if (is_used && old_count >= needs.set_count) continue;
     CodeTableUpdate update = old != nullptr ? CodeTableUpdate::CopyHeader(*old) : CodeTableUpdate{{id}};
-    const bool keeps_sets = old != nullptr && old->code == needs.code && old->pool == needs.pool;
-    if (!is_used) update.table.pool = needs.pool;
+    update.table.pool = needs.pool;
     update.table.code = needs.code;
     update.table.is_used = true;
     for (auto index = static_cast<uint32_t>(is_used ? old_count : 0);
          index < std::max(old_count, needs.set_count); ++index) {
-      const FoundMembers& found = needs.sets[index];
-      const auto is_in_place = [&](const auto& entry) {
-        const std::vector<CodeSetMember>& members = old->sets[index].members;
-        return entry.first < members.size() && members[entry.first].disk == entry.second;
-      };
-      if (keeps_sets && index < old_count && std::ranges::all_of(found, is_in_place)) continue;
-      update.AddSet(index, BuildSet(map, needs, found, cursor));
-      update.table.disk_digest = 0;
+      const CodeSet* old_set = index < old_count && old->code == needs.code ? &old->sets[index] : nullptr;
+      CodeSet set = builder.BuildSet(update.table, index, old_set);
+      if (old_set == nullptr ||
+          !std::ranges::equal(set.members, old_set->members, {}, &CodeSetMember::disk, &CodeSetMember::disk))
+        update.table.disk_digest = 0;
+      update.AddSet(index, std::move(set));
     }
     for (PoolInfo pool : map.pools) {
       if (pool.code_table != id || pool.id == update.table.pool) continue;

@@ -130,7 +130,7 @@ class DiskPlanner {
     const auto is_successor = [&](const DiskInfo& other) { return IsSuccessor(other, disk); };
     if (disk.mode != DiskMode::kDraining && std::ranges::none_of(draft_.disks, is_successor)) return;
     // A restored map does not know which disks hold data.
-    if (std::ranges::any_of(draft_.map.groups, IsDetached)) return;
+    if (!draft_.may_remove_disks || std::ranges::any_of(draft_.map.groups, IsDetached)) return;
     disk.is_replaced = disk.mode != DiskMode::kDraining;
     disk.mode = DiskMode::kRemoved;
     draft_.changed_disks.insert(disk.id);

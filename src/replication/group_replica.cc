@@ -286,7 +286,9 @@ Result<DataEndReply> GroupReplica::GetDataEnd(const ObjectTarget& target) const 
       IsFromBeforeRestore(target.object) ? group_->disk.GetStore().GetUndeletionStamp(target.object.file) : 0,
       summary ? summary->digest : 0,
       summary ? summary->data_bytes : 0,
-      /*has_evictions=*/!group_->disk.GetStore().ListEvictions(target.object).empty()};
+      /*has_evictions=*/!group_->disk.GetStore().ListEvictions(target.object).empty(),
+      /*pending_append_end=*/0,
+      summary ? summary->extent_digest : 0};
 }
 
 bool GroupReplica::ShouldRedirect(const ReadRequest& request) const {

@@ -36,6 +36,7 @@ class MapDraft {
   DiskMonitor& monitor;
   std::vector<DiskInfo> disks;
   std::set<DiskId> changed_disks;
+  bool may_remove_disks = true;  // False while a disk that `map` does not use may hold the only chunks.
   // Only this draft knows these two, so it must apply them to every group.
   std::set<DiskId> incomplete_disks;
   std::map<GroupId, DiskId> old_copies;  // On disks that have just returned.

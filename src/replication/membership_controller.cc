@@ -126,6 +126,7 @@ ClusterMapUpdate MembershipController::PlanChanges(const ClusterMap& map, TimePo
   const bool checks_flash = now >= flash_check_time_ + kFlashCheckInterval;
   if (checks_flash) flash_check_time_ = now;
   MapDraft draft(map, monitor_);
+  draft.may_remove_disks = may_remove_disks_;
   ClusterMapUpdate update{.pools = PlanDiskChanges(draft, records_sequences)};
   update.groups = PlanGroupChanges(draft, checks_flash);
   for (const DiskId id : draft.changed_disks) update.disks.push_back(draft.disks[id.value]);

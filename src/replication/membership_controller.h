@@ -29,6 +29,8 @@ class MembershipController {
                                const std::vector<DiskId>& lost_disks) const;
 
   void AdoptDisk(uint64_t uuid) { monitor_.AdoptDisk(uuid); }
+  // See MapDraft::may_remove_disks.
+  void SetDiskRemovalAllowed(bool is_allowed) { may_remove_disks_ = is_allowed; }
 
   const DiskMonitor& monitor() const { return monitor_; }
   // Returns the latest report of the disk's registered incarnation, or nullptr.
@@ -49,6 +51,7 @@ class MembershipController {
   GroupId next_copying_group_;
   uint64_t settled_version_ = 0;  // Every group was settled in this version of the map.
   BackgroundRebalancer rebalancer_;
+  bool may_remove_disks_ = true;
 };
 
 }  // namespace fairfs

@@ -81,8 +81,8 @@ void LogStore::HandleSuperblockUpdate() {
 }
 
 ObjectSummary LogStore::MakeSummary(const ObjectId& object, const DirectoryEntry& entry) const {
-  ObjectSummary summary{object,           entry.generation, entry.data_end,
-                        entry.data_bytes, entry.digest,     entry.damage};
+  ObjectSummary summary{object,       entry.generation, entry.data_end, entry.data_bytes,
+                        entry.digest, entry.damage,     entry.digest};
   index_.evictions().AdjustSummary(summary);
   return summary;
 }

@@ -1,7 +1,7 @@
 // The expiry of eviction records, and each request that such a record had fenced. See journal/expiry.md.
 #include <gtest/gtest-spi.h>
 
-#include "metadata/schema.h"
+#include "metadata/data_digests.h"
 #include "protocol/eviction_messages.h"
 #include "replication/peer_messages.h"
 #include "simulation/migrated_file_fixture.h"
@@ -67,7 +67,7 @@ class ExpiryTest : public MigratedFileFixture {
       for (const ObjectSummary& summary : objects.value()) {
         *inode.backup_digest += summary.digest;
         backup[MakeKey(Table::kBackupObject, file, kBackupId, summary.object.segment, group.id)] =
-            Encode(BackupObjectRecord{summary.data_end, summary.digest});
+            Encode(BuildBackupObjectRecord(summary));
       }
     }
     value = Encode(inode);
@@ -276,6 +276,92 @@ TEST_F(ExpiryTest, BackupsFromBeforeAndAfterTheExpiryGiveTheDataBack) {
   }
   OverwriteUnits(Open(AddUser()), 2);
   RestoreAndExpectContents(early_backup);
+}
+
+TEST_F(ExpiryTest, ExpiryAfterTheBackupKeepsTheModificationTime) {
+  dropped_type_ = ExpireEvictionsRequest::kType;
+  Migrate();
+  const File file = Open(AddUser());
+  OverwriteUnits(file, 2);
+  Close(file);
+  const MemoryStoreImage backup = BackUp();
+  const WallTime modification_time = GetModificationTime();
+  dropped_type_.reset();
+  RunFor(5 * kExpiryInterval);
+  RestoreAndExpectContents(backup);
+  EXPECT_EQ(GetModificationTime(), modification_time);
+}
+
+TEST_F(ExpiryTest, MigrationOfAnAppendAfterTheBackupKeepsTheModificationTime) {
+  data_.resize(3 * kMiB, 'a');
+  PutFile(data_);
+  Migrate();
+  const File file = Open(AddUser());
+  ASSERT_OK(Write(file, data_.size(), MakeData(2 * kMiB, 2)));
+  data_ += MakeData(2 * kMiB, 2);
+  Close(file);
+  const MemoryStoreImage backup = BackUp();
+  const WallTime modification_time = GetModificationTime();
+  Migrate();
+  RestoreAndExpectContents(backup);
+  EXPECT_EQ(GetModificationTime(), modification_time);
+}
+
+// One of the objects keeps its record, so two units are tried.
+TEST_F(ExpiryTest, MigratedWriteBelowABaseChangesTheModificationTime) {
+  for (const uint64_t offset : {3 * kMiB, 3 * kMiB + kMinStripeUnit}) {
+    StartCluster();
+    const File file = Open(AddUser());
+    const std::string unit = MakeData(kMinStripeUnit, 2);
+    // The first write chooses the stripe unit. The base of an open file begins at its data.
+    ASSERT_OK(Write(file, 12 * kMiB, unit));
+    ASSERT_OK(Write(file, 12 * kMiB, MakeData(kMiB, 3)));
+    Migrate();
+    Close(file);
+    const MemoryStoreImage backup = BackUp();
+    const WallTime modification_time = GetModificationTime();
+    const File writer = Open(AddUser());
+    ASSERT_OK(Write(writer, offset, unit));
+    Migrate();
+    Close(writer);
+    RunFor(5 * kExpiryInterval);
+    users_.clear();
+    ASSERT_OK(cluster_->RestoreMetadata(backup));
+    EXPECT_GT(GetModificationTime(), modification_time);
+    EXPECT_TRUE(Read(Open(AddUser(), /*is_writable=*/false), offset, unit.size()).value() == unit);
+  }
+}
+
+TEST_F(ExpiryTest, OverwriteThatWasLostWithItsGroupGivesAnError) {
+  dropped_type_ = ExpireEvictionsRequest::kType;
+  Migrate();
+  const File writer = Open(AddUser());
+  OverwriteUnits(writer, 2);
+  Close(writer);
+  const MemoryStoreImage backup = BackUp();
+  const ClusterMap map = cluster_->GetStatus().value().map;
+  const auto group = std::ranges::find_if(map.groups, [&](const GroupInfo& info) {
+    const std::vector<ObjectSummary> objects =
+        cluster_->ListObjects(map, info, info.members.front().disk).value();
+    return objects.size() == 1 && objects.front().object.segment == 1;
+  });
+  ASSERT_NE(group, map.groups.end());
+  for (const GroupMember& member : group->members) {
+    const DiskInfo& disk = map.disks[member.disk.value];
+    cluster_->storage_hosts()[disk.server.value].Kill();
+    cluster_->storage_hosts()[disk.server.value].disks()[disk.slot].Wipe();
+  }
+  users_.clear();
+  ASSERT_OK(cluster_->RestoreMetadata(backup));
+  const File file = Open(AddUser(), /*is_writable=*/false);
+  size_t lost_count = 0;
+  for (uint64_t offset = kMiB; offset < data_.size(); offset += kMinStripeUnit) {
+    const Result<std::string> part = Read(file, offset, 100);
+    lost_count += !part;
+    EXPECT_TRUE(part ? *part == data_.substr(offset, 100) : IsError(part, ErrorCode::kCorrupt)) << offset;
+  }
+  EXPECT_GT(lost_count, 0);
+  EXPECT_LT(lost_count, kUnitCount);
 }
 
 TEST_F(ExpiryTest, FileThatWasDeletedAfterTheBackupGivesAnError) {

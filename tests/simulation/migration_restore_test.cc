@@ -48,6 +48,35 @@ class MigrationRestoreTest : public MigratedFileFixture {
         MigrateSegmentRequest{{capability.file, 1}, cluster_->random().DrawBits(), capability});
   }
 
+  void SetCode(ErasureCode code) {
+    ASSERT_OK(cluster_->SetPoolCode("capacity", code));
+    RunFor(5s);
+  }
+
+  // Returns the disk in the capacity pool.
+  DiskInfo GetDisk(uint32_t host) {
+    const ClusterMap map = cluster_->GetStatus().value().map;
+    return *std::ranges::find_if(
+        map.disks, [&](const DiskInfo& disk) { return disk.server.value == host && disk.slot == 0; });
+  }
+
+  // Disconnects the disk once the leader has removed it.
+  void TakeOutDrainedDisk(uint32_t host) {
+    for (int count = 0; GetDisk(host).mode != DiskMode::kRemoved; ++count) {
+      ASSERT_LT(count, 600) << "the disk of host " << host << " is not removed";
+      RunFor(100ms);
+    }
+    cluster_->storage_hosts()[host].disks().front().Disconnect();
+  }
+
+  // Returns after the attachment of the groups. The chunks are listed once `dropped_type_` is reset.
+  void RestoreWithoutListing(const MemoryStoreImage& backup) {
+    users_.clear();
+    dropped_type_ = ListChunksRequest::kType;
+    RunFor(3s);
+    ASSERT_OK(cluster_->RestoreMetadata(backup));
+  }
+
   std::string data_ = MakeData(4 * kMiB + 1000, 1);
   int restore_count_ = 0;
 };
@@ -85,6 +114,86 @@ TEST_F(MigrationRestoreTest, BackupLacksTheCodeTable) {
     ExpectContents(file, data_);
     for (StorageHost& host : cluster_->storage_hosts()) host.Start();
     RunFor(5s);
+  }
+}
+
+TEST_F(MigrationRestoreTest, NoCodeTableIsCreatedBeforeTheChunksAreListed) {
+  StartCluster();
+  PutFile(data_);
+  const MemoryStoreImage backup = BackUp();
+  SetCode({3, 2});
+  Migrate();
+  RestoreWithoutListing(backup);
+  EXPECT_FALSE(cluster_->SetPoolCode("capacity", {2, 1}).has_value());
+  RunFor(5s);
+  dropped_type_.reset();
+  ExpectLastingContents(data_);
+}
+
+TEST_F(MigrationRestoreTest, TableIdOfLaterBackupServesAnotherCode) {
+  for (const bool are_chunks_kept : {false, true}) {
+    SCOPED_TRACE(fmt::format("are_chunks_kept = {}", are_chunks_kept));
+    StartCluster();
+    PutFile(data_);
+    const MemoryStoreImage early_backup = BackUp();
+    SetCode({3, 2});
+    PutFile(data_, "later");
+    Migrate("later");
+    const MemoryStoreImage late_backup = BackUp();
+    if (!are_chunks_kept) {
+      Truncate(Open(AddUser(), /*is_writable=*/true, "later"), 0);
+      RunFor(10s);
+    }
+    Restore(early_backup);
+    SetCode({2, 1});
+    Migrate();
+    Restore(late_backup);
+    ExpectLastingContents(data_);
+    const Result<std::string> later = Read(Open(AddUser(), /*is_writable=*/false, "later"), 0, data_.size());
+    EXPECT_TRUE(later ? *later == data_ : IsError(later, ErrorCode::kCorrupt));
+  }
+}
+
+TEST_F(MigrationRestoreTest, DiskWithChunksIsNotRemovedBeforeTheyAreListed) {
+  StartCluster();
+  PutFile(data_);
+  Migrate();
+  Overwrite(0, data_.size(), 2);
+  const MemoryStoreImage backup = BackUp();
+  SetCode({1, 1});
+  Migrate();
+  RestoreWithoutListing(backup);
+  for (uint32_t host = 0; host < 4; ++host)
+    ASSERT_OK(cluster_->SetDiskMode(GetDisk(host).id, DiskMode::kDraining));
+  RunFor(10s);
+  for (uint32_t host = 0; host < 4; ++host) EXPECT_EQ(GetDisk(host).mode, DiskMode::kDraining);
+  dropped_type_.reset();
+  for (uint32_t host = 0; host < 4; ++host) TakeOutDrainedDisk(host);
+  ExpectLastingContents(data_);
+}
+
+TEST_F(MigrationRestoreTest, ChunksHaveLeftTheDisksOfTheBackup) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    StartCluster(seed, ErasureCode{static_cast<uint8_t>(1 + seed % 2), 1});
+    PutFile(data_);
+    Migrate();
+    const MemoryStoreImage backup = BackUp();
+    for (uint32_t host = 0; host < 3; ++host) {
+      ASSERT_OK(cluster_->SetDiskMode(GetDisk(host).id, DiskMode::kDraining));
+      TakeOutDrainedDisk(host);
+    }
+    RestoreWithoutListing(backup);
+    dropped_type_.reset();
+    ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+    RunFor(10s);
+    const StripeHealth stripes = cluster_->GetStatus().value().stripes;
+    EXPECT_EQ(stripes.incomplete_member_count + stripes.degraded_count + stripes.lost_count, 0);
+    for (uint32_t host = 0; host < 3; ++host) EXPECT_EQ(GetDisk(host).mode, DiskMode::kRemoved);
+    Overwrite(0, data_.size(), seed + 1);
+    Migrate();
+    cluster_->storage_hosts()[3 + seed % 3].CutPower();
+    ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
   }
 }
 

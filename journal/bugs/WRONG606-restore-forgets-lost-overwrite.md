@@ -1,0 +1,17 @@
+# WRONG606: a restore turned a lost overwrite into the older bytes
+
+**Found by** a model tester.
+
+**Symptom.** An overwrite of migrated data was backed up, and then lost with both disks of its group. It gave `EIO` before the restore, and the base's older bytes afterwards.
+
+**Cause.** The restore forgets `GroupInfo::lost_version`. The audit took the absent object for one whose eviction records had expired.
+
+**Fix.** The backup records each object's bytes. If more are missing than later bases can have taken from its stripe units, those units become lost ranges and the backup's bases are distrusted there
+(`RecordLostOverwrites`).
+
+**Test.** `ExpiryTest.OverwriteThatWasLostWithItsGroupGivesAnError`, and `restore_returns_bytes_from_before_an_overwrite`.
+
+**Cost.** 8 bytes for each object in a backup.
+
+**Limits.** The rule counts bytes, so later writes or migrations of the same object that are at least as large hide the loss. So do a move or truncation of the segment, and a backup without these records.
+The disks would have to store the accepted loss. Setting the group's `lost_version` from one missing object was rejected: a deleted file looks the same.
