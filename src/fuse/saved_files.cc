@@ -29,7 +29,10 @@ void OpenFileTable::Save(SavedMount& saved) const {
           .has_saved_locks = true,
           .may_share_pages = handle->may_share_pages,
           .copy_limits = handle->copy_limits,
-          .uses_generic_io = handle->uses_generic_io};
+          .uses_generic_io = handle->uses_generic_io,
+          .opener_thread_id = handle->opener.first,
+          .has_hidden_write_flags = handle->has_hidden_write_flags,
+          .append_end = handle->append_end};
       for (const auto& [owner, setter] : file.lock_owners) {
         if (setter == handle.get()) descriptor.lock_owners.push_back({owner.first, owner.second});
       }
@@ -48,10 +51,10 @@ void OpenFileTable::Restore(const SavedMount& saved) {
   control_.set_probe_directory(saved.probe_directory);
   last_handle_number_ = saved.last_handle_number;
   for (const UnreportedError& error : saved.unreported_errors) unreported_errors_.emplace(error.file, error);
-  absl::flat_hash_map<HandleId, std::pair<std::shared_ptr<FileHandle>, bool>> restored;
+  absl::flat_hash_map<HandleId, std::pair<std::shared_ptr<FileHandle>, const SavedHandle*>> restored;
   for (const SavedHandle& handle : saved.handles) {
     restored[handle.id] = {context_.read_cache.CloseWithLastOwner(context_.client.RestoreHandle(handle)),
-                           handle.write_behind_bytes != 0};
+                           &handle};
   }
   for (const SavedFile& saved_file : saved.files) {
     const FileId id{saved_file.attributes.inode};
@@ -62,7 +65,12 @@ void OpenFileTable::Restore(const SavedMount& saved) {
       const auto handle = handles.emplace_back(std::make_shared<MountHandle>());
       handles_[handle->number = descriptor.number] = handle;
       handle->id = id;
-      std::tie(handle->file, handle->has_write_behind) = restored.at(descriptor.handle);
+      const auto& [restored_file, saved_handle] = restored.at(descriptor.handle);
+      handle->file = restored_file;
+      handle->has_write_behind = saved_handle->write_behind_bytes != 0;
+      handle->opener = {descriptor.opener_thread_id, saved_handle->caller.credentials.uid};
+      handle->has_hidden_write_flags = descriptor.has_hidden_write_flags;
+      handle->append_end = descriptor.append_end;
       handle->is_readable = descriptor.is_readable;
       handle->is_writable = descriptor.is_writable;
       handle->is_appending = descriptor.is_appending;

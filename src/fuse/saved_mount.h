@@ -42,6 +42,9 @@ struct SavedDescriptor {
   bool may_share_pages = false;
   std::vector<CopyLimit> copy_limits;
   bool uses_generic_io = false;
+  uint32_t opener_thread_id = 0;  // SavedHandle::caller has the uid.
+  bool has_hidden_write_flags = false;
+  std::optional<uint64_t> append_end;
 };
 
 struct SavedFile {
