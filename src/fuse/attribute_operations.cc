@@ -200,7 +200,10 @@ std::optional<FileAttributes> FindDeletedAttributes(const KernelRequest& request
   } else if (IsInWatchCall(request.GetThreadId())) {
     attributes = request.mount().files.timeouts().FindEntryAttributes(GetFileId(node));
   }
-  return attributes ? attributes : request.mount().directories.FindRemovedAttributes(GetFileId(node));
+  if (!attributes) return request.mount().directories.FindRemovedAttributes(GetFileId(node));
+  // A getattr of a directory counts as a permission check, so a later fstat also seems to follow the lookup.
+  if (attributes->type == FileType::kDirectory) attributes->link_count = attributes->size = 0;
+  return attributes;
 }
 
 void LoadAndReplyAttributes(const KernelRequest& request, NodeId node, bool is_seek) {
