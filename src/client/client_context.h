@@ -60,6 +60,7 @@ struct ClientContext {
   const std::shared_ptr<uint64_t> read_ahead_bytes = std::make_shared<uint64_t>();
   BaseReader bases{executor, transport, map_cache, storage, {read_ahead_bytes, options.max_read_ahead_bytes}};
   std::map<FileId, std::shared_ptr<SharedFile>> open_files;
+  bool has_buffered_writes = false;  // At any time so far.
   // Destroyed first, so that the destruction of a file sends no request.
   ContentsLeases contents_leases{executor, transport, options};
 };

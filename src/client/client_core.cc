@@ -55,6 +55,20 @@ void WaitForAllBufferedWrites(ClientContext& context, FileId first, const Deadli
                         });
 }
 
+void WaitBeforeTruncation(ClientContext& context, const PathReference& path, const Deadline& deadline,
+                          Callback<void> done) {
+  if (!path.path.empty()) return WaitForAllBufferedWrites(context, FileId{}, deadline, std::move(done));
+  const auto file = context.open_files.find(path.base);
+  file == context.open_files.end() ? done({})
+                                   : WaitForBufferedWrites(file->second, deadline, std::move(done));
+}
+
+bool HasBufferedWrites(const ClientContext& context) {
+  return context.has_buffered_writes && std::ranges::any_of(context.open_files, [](const auto& file) {
+           return !file.second->write_behind.IsEmpty();
+         });
+}
+
 void SendOpenRequest(ClientContext& context, const OpenRequest& request, uint64_t write_behind_bytes,
                      const Deadline& deadline, Callback<std::shared_ptr<FileHandle>> done);
 
@@ -257,14 +271,24 @@ void ClientCore::Open(OpenRequest request, uint64_t write_behind_bytes, const Ca
                       Callback<std::shared_ptr<FileHandle>> done) {
   ClientContext& context = *context_;
   const Deadline deadline = context.metadata.MakeDeadline(options);
-  if (!request.truncate)
+  if (!request.truncate || (request.create && request.exclusive))
     return SendOpenRequest(context, request, write_behind_bytes, deadline, std::move(done));
-  WaitForAllBufferedWrites(context, FileId{}, deadline,
-                           [&context, request = std::move(request), write_behind_bytes, deadline,
-                            done = std::move(done)](Result<void> flushed) mutable {
-                             if (!flushed) return done(ForwardError(flushed));
-                             SendOpenRequest(context, request, write_behind_bytes, deadline, std::move(done));
-                           });
+  auto truncate = [&context, request, write_behind_bytes,
+                   deadline](Callback<std::shared_ptr<FileHandle>> opened) {
+    WaitBeforeTruncation(context, request.path, deadline,
+                         [=, &context, opened = std::move(opened)](Result<void> flushed) mutable {
+                           if (!flushed) return opened(ForwardError(flushed));
+                           SendOpenRequest(context, request, write_behind_bytes, deadline, std::move(opened));
+                         });
+  };
+  if (!request.create || !HasBufferedWrites(context)) return truncate(std::move(done));
+  // A new file has no buffered writes to wait for.
+  request.exclusive = true;
+  SendOpenRequest(context, request, write_behind_bytes, deadline,
+                  [truncate, done = std::move(done)](Result<std::shared_ptr<FileHandle>> file) mutable {
+                    if (file || file.error().code != ErrorCode::kAlreadyExists) return done(std::move(file));
+                    truncate(std::move(done));
+                  });
 }
 
 void ClientCore::Stat(StatRequest request, const CallOptions& options, Callback<FileAttributes> done) {
@@ -282,12 +306,11 @@ void ClientCore::Truncate(TruncateRequest request, const CallOptions& options,
                           Callback<FileAttributes> done) {
   ClientContext& context = *context_;
   const Deadline deadline = context.metadata.MakeDeadline(options);
-  WaitForAllBufferedWrites(context, FileId{}, deadline,
-                           [&context, request = std::move(request), deadline,
-                            done = std::move(done)](Result<void> flushed) mutable {
-                             if (!flushed) return done(ForwardError(flushed));
-                             SendTruncation(context, std::move(request), deadline, std::move(done));
-                           });
+  WaitBeforeTruncation(context, request.path, deadline,
+                       [&context, request, deadline, done = std::move(done)](Result<void> flushed) mutable {
+                         if (!flushed) return done(ForwardError(flushed));
+                         SendTruncation(context, std::move(request), deadline, std::move(done));
+                       });
 }
 
 void ClientCore::FlushBufferedWrites(const CallOptions& options, Callback<void> done) {

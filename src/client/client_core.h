@@ -14,6 +14,7 @@
 #include "client/metadata_client.h"
 #include "fairfs/client.h"
 #include "protocol/metadata_messages.h"
+#include "protocol/object.h"
 
 namespace fairfs {
 
@@ -36,6 +37,14 @@ Result<uint64_t> ChooseReadAheadBytes();
 
 using LockFilter = std::function<bool(const FileLock&)>;
 
+// Separates the writes to a part of one stripe unit that preceded a query from all later ones.
+struct VersionLimit {
+  ByteRange range;
+  uint64_t generation = 0;  // Of the file.
+  GroupId group;
+  Version version;  // The lowest one, with no `group`, if the range had no segment.
+};
+
 // Which data a write may replace. A write that would replace other data fails with kAlreadyExists.
 struct WriteCondition {
   // Returns whether the caller knows every write to the range so far. Those may then be replaced, and no
@@ -43,11 +52,14 @@ struct WriteCondition {
   std::function<bool()> is_cache_current;
   bool may_replace_any_data = false;  // Overrides the above.
   bool keeps_size = false;            // The bytes past the end of the file are discarded.
-  // With `may_replace_any_data`, selects locks of the file's other handles that fence this write as its
-  // handle's own locks do. Their loss gives kIoError. May be null.
+  // Selects locks of the file's other handles that fence this write as its handle's own locks do. Their loss
+  // gives kIoError. May be null.
   LockFilter is_fencing_lock;
   // It is the write-back of a dirty page. A recall of the AccessRights waits for it, so it needs none.
   bool is_dirty_page = false;
+  // In place of `is_cache_current`, for one extent in its range: only earlier writes may be replaced. Gives
+  // kStaleGeneration if a truncation, a move or a migration has made it unusable.
+  std::optional<VersionLimit> version_limit;
 };
 
 // A write at what was just the end of the file, which may have been meant as an append.
@@ -119,6 +131,9 @@ class FileHandle {
   virtual void WriteBack(std::span<const WriteExtent> extents, std::optional<WriteCondition> condition,
                          const CallOptions& options, Callback<void> done) = 0;
   virtual void WaitForAnnouncement(const CallOptions& options, Callback<void> done) = 0;
+  // Returns limits that cover `ranges`, in any order.
+  virtual void QueryVersionLimits(std::span<const ByteRange> ranges, const CallOptions& options,
+                                  Callback<std::vector<VersionLimit>> done) = 0;
   // The grant number of the kContents lease that came with the open, or zero. Valid in the open's callback.
   virtual uint64_t GetContentsGrantNumber() const = 0;
   // See AcquireLeaseRequest for `is_optional`.

@@ -10,6 +10,11 @@ namespace {
 
 constexpr Duration kTicketLifetime = 10s;
 constexpr Duration kTickInterval = 500ms;
+constexpr Duration kProgressReportDelay = 100ms;
+
+bool WaitsForPages(const LeaseNotice& notice) {
+  return notice.kind == NoticeKind::kContentsChanged || notice.kind == NoticeKind::kRecallAccess;
+}
 
 template <typename T>
 std::vector<T> TakePollItems(std::vector<T>& items) {
@@ -135,6 +140,13 @@ bool LeaseClient::HasLaterNotice(const LeaseTicket& ticket, FileId file, NoticeK
   });
 }
 
+void LeaseClient::RecordProgress(FileId file) {
+  if (!page_notice_counts_.contains(file) || std::exchange(has_progress_, true)) return;
+  executor_.ScheduleAfter(kProgressReportDelay, [this] {
+    if (has_progress_) SchedulePoll();
+  });
+}
+
 void LeaseClient::Release(const LeaseRelease& release) {
   if (epoch_ == 0 || release.grant_number == 0) return;
   ForgetOldEvents();
@@ -172,7 +184,8 @@ void LeaseClient::SendPoll() {
       .wait_time = epoch_ == 0 || has_unconfirmed_write_ || IsPollFailing() ? 0s : wait_time_,
       .received_sequence = received_sequence_,
       .acknowledgements = TakePollItems(acknowledgements_),
-      .releases = TakePollItems(releases_)};
+      .releases = TakePollItems(releases_),
+      .has_progress = std::exchange(has_progress_, false)};
   if (!acknowledgements_.empty() || !releases_.empty()) SchedulePoll();
   auto handle_reply = [this, request, number = ++poll_number_,
                        send_time = executor_.GetTime()](Result<PollLeasesReply> reply) {
@@ -239,8 +252,12 @@ void LeaseClient::HandleNotice(const LeaseNotice& notice) {
   received_sequence_ = notice.sequence;
   ForgetOldEvents();
   recent_notices_[0][{notice.file, notice.kind}] = notice.sequence;
-  NoticeCallback done = [this, epoch = epoch_, sequence = notice.sequence](bool is_retained) {
+  const bool waits_for_pages = WaitsForPages(notice);
+  if (waits_for_pages) ++page_notice_counts_[notice.file];
+  NoticeCallback done = [this, epoch = epoch_, sequence = notice.sequence, file = notice.file,
+                         waits_for_pages](bool is_retained) {
     if (epoch != epoch_) return;
+    if (waits_for_pages && --page_notice_counts_[file] == 0) page_notice_counts_.erase(file);
     acknowledgements_.push_back({sequence, is_retained});
     SchedulePoll();
   };
@@ -280,6 +297,8 @@ void LeaseClient::EndEpoch() {
   ++write_generation_;
   stamp_end_time_ = confirmed_until_ = {};
   received_sequence_ = 0;
+  page_notice_counts_.clear();
+  has_progress_ = false;
   acknowledgements_.clear();
   releases_.clear();
   recent_notices_ = {};

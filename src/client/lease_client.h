@@ -97,6 +97,9 @@ class LeaseClient {
   // Takes the stamp of each successful write request, which was sent at `send_time`.
   void RecordWriterStamp(TimePoint send_time, const WriterStamp& stamp);
 
+  // Pages of `file` have been dropped or written back. If a notice waits for that, the leases are renewed.
+  void RecordProgress(FileId file);
+
   // Sent with the next poll.
   void Release(const LeaseRelease& release);
 
@@ -149,6 +152,8 @@ class LeaseClient {
   bool is_tick_scheduled_ = false;
 
   uint64_t received_sequence_ = 0;
+  absl::flat_hash_map<FileId, uint32_t> page_notice_counts_;  // The running notices that wait for pages.
+  bool has_progress_ = false;                                 // Since the last poll.
   std::vector<NoticeAcknowledgement> acknowledgements_;
   std::vector<LeaseRelease> releases_;
   // The sequence of the last notice of each file and kind, in this period and in the previous one.

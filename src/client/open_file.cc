@@ -5,6 +5,7 @@
 #include "client/appending.h"
 #include "client/locking.h"
 #include "client/transfer.h"
+#include "common/concurrent_loop.h"
 
 namespace fairfs {
 namespace {
@@ -18,6 +19,37 @@ constexpr Duration kLayoutPrefetchTime = 50ms;
 constexpr uint64_t kMaxPrefetchedSegmentCount = 2;
 
 constexpr size_t kMaxExtentCount = 1 << 20;
+
+// A lock can guard any file of its user. So this waits for the buffered writes of the locked file and of the
+// files that the user has open for writing, and for the announcements of the latter.
+void WaitForGuardedWrites(const HandleAccess& access, const Deadline& deadline, Callback<void> done) {
+  const ClientContext& context = access.file->context;
+  if (!context.has_buffered_writes) return done({});
+  std::vector<std::shared_ptr<SharedFile>> files = {access.file};
+  for (const auto& [id, file] : context.open_files) {
+    if (file != access.file && (!file->write_behind.IsEmpty() || !file->write_lease->IsAnnounced()) &&
+        file->write_lease->HasHandleOfUser(access.handle->caller().credentials.uid))
+      files.push_back(file);
+  }
+  RunConcurrentLoop(
+      files.size(), files.size(),
+      [files, deadline](size_t index, Callback<void> stored) {
+        if (index == 0) return WaitForBufferedWrites(files.front(), deadline, std::move(stored));
+        WaitForBufferedWrites(
+            files[index], deadline,
+            [lease = files[index]->write_lease, deadline,
+             stored = std::move(stored)](Result<void> flushed) mutable {
+              if (!flushed) return stored(std::move(flushed));
+              lease->WaitForAnnouncement(
+                  deadline, [deadline, stored = std::move(stored)](const Result<void>& announced) mutable {
+                    // That file's Sync reports a refused announcement.
+                    if (announced || announced.error().code != ErrorCode::kOutcomeUnknown) return stored({});
+                    stored(deadline.MakeExpiryError(false, "waiting for other clients to drop their caches"));
+                  });
+            });
+      },
+      std::move(done));
+}
 
 class OpenFile final : public FileHandle, public std::enable_shared_from_this<OpenFile> {
  public:
@@ -148,6 +180,13 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
         });
   }
 
+  void QueryVersionLimits(std::span<const ByteRange> ranges, const CallOptions& options,
+                          Callback<std::vector<VersionLimit>> done) override {
+    if (const Result<void> checked = CheckAccess(); !checked)
+      return context_.PostResult(std::move(done), ForwardError(checked));
+    StartVersionQuery(access_, ranges, MakeDeadline(options), TrackOperation(std::move(done)));
+  }
+
   uint64_t GetContentsGrantNumber() const override { return contents_grant_number_; }
 
   void AcquireContentsLease(LeaseEpoch epoch, bool is_optional, const CallOptions& options,
@@ -179,6 +218,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     if (is_ready && byte_count != 0 && byte_count <= write_behind_bytes_ && !is_write_back &&
         (buffer_grant_ ? buffer_grant_->AdmitWrite() : !context_.options.needs_buffer_grants)) {
       access_.handle->RecordBufferedWrite();
+      context_.has_buffered_writes = true;
       buffer.Write(access_.file, access_.handle, buffer_grant_, extents, write_behind_bytes_,
                    MakeDeadline(options), TrackOperation(std::move(done)));
     } else if (is_ready && buffer.IsEmpty()) {
@@ -360,8 +400,8 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     // The next holder of the lock must see this one's writes. A wait for a lock must not delay a Sync, so
     // it is not a tracked operation.
     const Deadline deadline = MakeDeadline(options);
-    WaitForBufferedWrites(
-        access_.file, deadline,
+    WaitForGuardedWrites(
+        access_, deadline,
         [access = access_, lock, wait, deadline, done = std::move(done)](Result<void> flushed) mutable {
           if (!flushed) return done(std::move(flushed));
           access.file->write_lease->WaitForAnnouncement(deadline, [access, lock, wait, deadline,

@@ -17,6 +17,8 @@ constexpr uint64_t kWindowBytes = 256 * kMiB;
 constexpr uint32_t kWindowPieceCount = 4096;
 // The attempts take about 3 s, in which the leader normally hears that the disk is full and moves the unit.
 constexpr uint32_t kMaxRefusalCount = 40;
+// An outdated layout and an outdated WriteCondition::version_limit both give kStaleGeneration.
+constexpr uint32_t kMaxVersionLimitRetryCount = 4;
 
 // A part of an extent.
 struct Piece {
@@ -78,8 +80,14 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     }
     if (is_write_) tag_.written_bytes = access_.handle->AddWrittenBytes(length);
     tag_.fragment_count = std::min<uint64_t>(fragment_count, UINT32_MAX);
-    if (waiting_.empty()) return context_.executor.Post([self = shared_from_this()] { self->Finish(); });
-    StartPieces();
+    StartFirstPieces();
+  }
+
+  // For pieces without data.
+  void StartRanges(std::span<const ByteRange> ranges) {
+    for (const ByteRange& range : ranges)
+      waiting_.push_back({.offset = range.begin, .length = range.end - range.begin});
+    StartFirstPieces();
   }
 
  protected:
@@ -90,6 +98,15 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   virtual bool SkipPiece(const Piece& piece) = 0;
   virtual void Finish() = 0;
   virtual uint32_t GetMaxActiveCount() const { return kWindowPieceCount; }
+  // Whether one piece may cover several stripe units of a retired range.
+  virtual bool MayJoinUnits() const { return !is_write_; }
+
+  static StorageRequest MakeDataEndQuery(const StorageRequest& request) {
+    return {.kind = RequestKind::kDataEnd,
+            .target = request.target,
+            .operation_start_time = request.operation_start_time,
+            .deadline = request.deadline};
+  }
 
   void EndPiece(const Piece& piece) {
     --active_count_;
@@ -191,7 +208,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     } else {
       piece.length = end - piece.offset;
       next.offset = end;
-      next.data += piece.length;
+      if (next.data != nullptr) next.data += piece.length;
       next.length -= piece.length;
     }
     piece.generation = layouts_.generation();
@@ -199,6 +216,11 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     ++active_count_;
     active_bytes_ += piece.length;
     return piece;
+  }
+
+  void StartFirstPieces() {
+    if (waiting_.empty()) return context_.executor.Post([self = shared_from_this()] { self->Finish(); });
+    StartPieces();
   }
 
   void StartPieces() {
@@ -234,7 +256,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     // No write can tear the units of a retired range, so they need no requests of their own.
     const uint64_t window_end =
         std::min(AlignDown(offset, kMaxStripeUnit) + kMaxStripeUnit, waiting_.back().GetEnd());
-    const bool is_retired = !is_write_ && access_.file->base_lease.Covers({offset, window_end});
+    const bool is_retired = MayJoinUnits() && access_.file->base_lease.Covers({offset, window_end});
     const uint64_t end = is_retired ? window_end : AlignDown(offset, unit) + unit;
     const Piece piece = TakePiece(end);
     if (is_write_ && !piece.IsRetryIn(group) && !IsWritable(map->layout().bases, group, offset))
@@ -462,6 +484,41 @@ class EmptinessCheck final : public Transfer {
   Callback<void> done_;
 };
 
+class VersionQuery final : public Transfer {
+ public:
+  VersionQuery(HandleAccess access, Deadline deadline, Callback<std::vector<VersionLimit>> done)
+      : Transfer(std::move(access), /*is_write=*/false, std::move(deadline)), done_(std::move(done)) {}
+
+ private:
+  bool MayJoinUnits() const override { return false; }
+
+  void SendPiece(Piece piece, StorageRequest request) override {
+    context().storage.Submit(MakeDataEndQuery(request), [this, self = shared_from_this(), piece](
+                                                            const StorageRequest& sent,
+                                                            Result<StorageReply> reply) {
+      if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
+      limits_.push_back(
+          {{piece.offset, piece.GetEnd()}, piece.generation, sent.target.object.group, reply->next_version});
+      EndPiece(piece);
+    });
+  }
+
+  void HandleHole(Piece piece) override {
+    limits_.push_back({{piece.offset, piece.GetEnd()}, access().file->layouts->generation()});
+    EndPiece(piece);
+  }
+
+  bool SkipPiece(const Piece&) override { return error().has_value(); }
+
+  void Finish() override {
+    if (error()) return done_(tl::unexpected(std::move(*error())));
+    done_(std::move(limits_));
+  }
+
+  std::vector<VersionLimit> limits_;
+  Callback<std::vector<VersionLimit>> done_;
+};
+
 // A primary that knows a write never refuses it with these errors. kNoSpace does not fence a delayed attempt,
 // but the end of that attempt's epoch does.
 bool RefutesAllAttempts(ErrorCode code, const WriteIdentity& write) {
@@ -513,7 +570,9 @@ class WriteTransfer final : public Transfer {
   bool CheckFencingLocks(const Piece& piece) {
     for (const FencingHolder& holder : fencing_holders_) {
       if (Result<void> held = holder.handle->CheckLocks(holder.lock_loss_count); !held) {
-        FailPiece(piece, std::move(held.error()));
+        context().executor.Post([this, self = shared_from_this(), piece, error = std::move(held.error())] {
+          FailPiece(piece, error);
+        });
         return false;
       }
       if (holder.handle->is_closed() || holder.handle->IsConfirmed()) continue;
@@ -557,16 +616,36 @@ class WriteTransfer final : public Transfer {
         (piece.known_size_generation != piece.generation || piece.GetEnd() > piece.known_size)) {
       return ClipToSize(piece);
     }
+    if (condition_ && condition_->version_limit && !piece.IsRetryIn(request.target.object.group) &&
+        !ApplyVersionLimit(piece, request.target.object.group)) {
+      return;
+    }
     if (piece.IsRetryIn(request.target.object.group)) {
       request.target.known_base = piece.written_base;
       request.target.layout_version = piece.written_layout_version;
     } else if (ReplacesCachedData() || (is_under_lock_ && !ExpectsEmptyRange(piece)) || piece.replaces_tail) {
       return QueryVersionLimit(piece, std::move(request));
-    } else if (condition_ && !condition_->may_replace_any_data && HasBaseData(piece) &&
+    } else if (condition_ && !condition_->may_replace_any_data && piece.version_limit == Version() &&
+               HasBaseData(piece) &&
                (piece.write.sequence == 0 || piece.generation == piece.written_generation)) {
       return ConfirmBaseConflict(piece, request);
     }
     SendWrite(piece, std::move(request));
+  }
+
+  // Returns false, having failed `piece` or scheduled its retry, unless it may be sent to `group`.
+  bool ApplyVersionLimit(Piece& piece, GroupId group) {
+    const VersionLimit& limit = *condition_->version_limit;
+    piece.version_limit = limit.version;
+    if (limit.generation == piece.generation && (limit.version == Version() || limit.group == group) &&
+        piece.retry_count - piece.refusal_count <= kMaxVersionLimitRetryCount) {
+      return CheckFencingLocks(piece);
+    }
+    context().executor.Post([this, self = shared_from_this(), piece] {
+      FailPiece(piece, {ErrorCode::kStaleGeneration,
+                        fmt::format("the version limit of offset {} is outdated", piece.offset)});
+    });
+    return false;
   }
 
   // Such a write keeps the lowest version limit, which needs no query and is refused only if its range has
@@ -592,13 +671,6 @@ class WriteTransfer final : public Transfer {
       HandleConflict(piece, {ErrorCode::kAlreadyExists, fmt::format("offset {} of file {} has migrated data",
                                                                     piece.offset, sent.target.object.file)});
     });
-  }
-
-  static StorageRequest MakeDataEndQuery(const StorageRequest& write) {
-    return {.kind = RequestKind::kDataEnd,
-            .target = write.target,
-            .operation_start_time = write.operation_start_time,
-            .deadline = write.deadline};
   }
 
   // The size never falls within a generation, and the storage servers refuse a piece of an earlier one.
@@ -784,6 +856,12 @@ void StartEmptinessCheck(HandleAccess access, const WriteExtent& extent, Deadlin
                          Callback<void> done) {
   std::make_shared<EmptinessCheck>(std::move(access), std::move(deadline), std::move(done))
       ->Start(std::span(&extent, 1));
+}
+
+void StartVersionQuery(HandleAccess access, std::span<const ByteRange> ranges, Deadline deadline,
+                       Callback<std::vector<VersionLimit>> done) {
+  std::make_shared<VersionQuery>(std::move(access), std::move(deadline), std::move(done))
+      ->StartRanges(ranges);
 }
 
 void StartHeadFirstWrite(HandleAccess access, const WriteExtent& extent,

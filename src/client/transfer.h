@@ -42,6 +42,10 @@ void StartAppendingWrite(HandleAccess access, const WriteExtent& extent, const A
 void StartEmptinessCheck(HandleAccess access, const WriteExtent& extent, Deadline deadline,
                          Callback<void> done);
 
+// See FileHandle::QueryVersionLimits.
+void StartVersionQuery(HandleAccess access, std::span<const ByteRange> ranges, Deadline deadline,
+                       Callback<std::vector<VersionLimit>> done);
+
 struct HeadFirstWrite {
   std::optional<AppendPart> part;
   // Returns whether a stripe unit after the first may now replace data. May be null.

@@ -30,6 +30,11 @@ void WriteLease::RemoveHandle(const HandleState& handle) {
     context_.leases.Release({file_, LeaseKind::kWrite, std::exchange(grant_number_, 0)});
 }
 
+bool WriteLease::HasHandleOfUser(uint32_t uid) const {
+  return std::ranges::any_of(handles_,
+                             [&](const auto& handle) { return handle->caller().credentials.uid == uid; });
+}
+
 void WriteLease::RecordGrant(const LeaseTicket& ticket, const LeaseGrant& grant) {
   if (grant.number == 0) return;
   grant_number_ = std::exchange(grant_epoch_, ticket.epoch) == ticket.epoch

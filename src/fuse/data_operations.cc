@@ -8,17 +8,11 @@
 
 #include "common/concurrent_loop.h"
 #include "fuse/kernel_request.h"
+#include "fuse/page_write_back.h"
 
 namespace fairfs {
 namespace {
 
-// A write-back with more changed runs than this for each page sends whole pages if that is safe.
-constexpr size_t kMaxRunsPerPage = 4;
-constexpr uint64_t kMaxAtomicStoreSize = 16;
-// A storage server also refuses such a write-back if it has just defragmented the range.
-constexpr uint32_t kMaxJoinedAttemptCount = 3;
-// One request can have more changed runs than a FileHandle accepts in one call.
-constexpr size_t kMaxBatchExtentCount = 1 << 16;
 // The flags of a write are readable once its thread has gone to sleep, which needs a processor.
 constexpr Duration kFlagAttemptInterval = 10ms;
 constexpr uint32_t kMaxFlagAttemptCount = 100;
@@ -331,92 +325,49 @@ void Poll(fuse_req_t raw_request, fuse_ino_t, fuse_file_info* info, fuse_pollhan
   fuse_reply_poll(raw_request, POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM);
 }
 
-// Whether one store to a mapping may have made two of the sorted `changes`.
-bool SplitsWord(std::span<const WriteExtent> changes) {
-  return std::ranges::adjacent_find(changes, [](const WriteExtent& first, const WriteExtent& second) {
-           return (first.offset + first.data.size() - 1) / kMaxAtomicStoreSize ==
-                  second.offset / kMaxAtomicStoreSize;
-         }) != changes.end();
-}
-
-// Writes the changed bytes of mapped pages. A store cannot extend a file, so neither does this.
+// Serves the kernel's write-back of mapped pages, under the locks that their stores may rely on.
 class WriteBack : public std::enable_shared_from_this<WriteBack> {
  public:
   WriteBack(KernelRequest request, std::shared_ptr<MountHandle> handle, uint64_t offset, Buffer data)
       : request_(std::move(request)),
         handle_(std::move(handle)),
-        kernel_(request_.mount().files.FindKernelFile(handle_->id)),
-        offset_(offset),
-        data_(std::move(data)),
-        changes_(kernel_->BeginWriteBack(offset_, data_.view())),
-        are_pages_current_(kernel_->WatchPages()),
-        is_rejected_(kernel_->WatchRejections()) {}
+        size_(data.size()),
+        pages_(std::make_shared<PageWriteBack>(handle_->kernel.lock(), offset, std::move(data))),
+        is_rejected_(handle_->kernel.lock()->WatchRejections()) {}
 
   void Start() {
     WaitForOwnClosedLocks(request_, handle_->id, SelectLocksOfMappings(request_.mount(), handle_->id),
                           [self = shared_from_this()](const Result<void>& released) {
-                            released ? self->VerifyMappingLocks(&WriteBack::SelectChanges)
-                                     : self->Reply(released);
+                            released ? self->VerifyMappingLocks() : self->Reply(released);
                           });
   }
 
  private:
-  void VerifyMappingLocks(void (WriteBack::*send)()) {
+  void VerifyMappingLocks() {
     handle_->file->VerifyOwnerLocks(SelectLocksOfMappings(request_.mount(), handle_->id),
                                     /*adopts_locks=*/false, request_.options(),
-                                    [self = shared_from_this(), send](const Result<void>& verified) {
-                                      verified ? self->VerifyOpenerLocks(send) : self->Reply(verified);
+                                    [self = shared_from_this()](const Result<void>& verified) {
+                                      verified ? self->VerifyOpenerLocks() : self->Reply(verified);
                                     });
   }
 
   // The kernel does not say who has made the stores, so they count as those of the descriptor's opener.
-  void VerifyOpenerLocks(void (WriteBack::*send)()) {
-    if (!changes_.empty() && is_rejected_())
+  void VerifyOpenerLocks() {
+    if (pages_->HasChanges() && is_rejected_())
       return Reply(
           MakeError(ErrorCode::kIoError, "the stores to file {} were made under a lost lock", handle_->id));
     tried_handles_.push_back(handle_->number);
     handle_->file->VerifyOwnerLocks(SelectLocksOfProcess(handle_->opener_process_id), /*adopts_locks=*/true,
                                     request_.options(),
-                                    [self = shared_from_this(), send](const Result<void>& verified) {
+                                    [self = shared_from_this()](const Result<void>& verified) {
                                       self->has_opener_lost_lock_ = !verified;
-                                      verified ? (*self.*send)() : self->Finish(verified);
+                                      verified ? self->SendChanges() : self->Finish(verified);
                                     });
   }
 
-  void SendAllChanges() { SendChanges(); }
-
-  void SelectChanges() {
-    const bool has_many_runs =
-        changes_.size() > kMaxRunsPerPage * DivideRoundingUp(data_.size(), size_t(getpagesize()));
-    are_pages_current_ && (has_many_runs || SplitsWord(changes_)) ? SendJoinedChanges(/*attempt_number=*/1)
-                                                                  : SendChanges();
-  }
-
-  void SendChanges(size_t first_index = 0) {
-    const size_t count = std::min(changes_.size() - first_index, kMaxBatchExtentCount);
-    handle_->file->WriteBack(
-        std::span(changes_).subspan(first_index, count),
-        WriteCondition{.may_replace_any_data = true,
-                       .keeps_size = true,
-                       .is_fencing_lock = SelectLocksOfMappings(request_.mount(), handle_->id),
-                       .is_dirty_page = true},
-        request_.options(),
-        [self = shared_from_this(), end_index = first_index + count](const Result<void>& written) {
-          written&& end_index < self->changes_.size() ? self->SendChanges(end_index) : self->Finish(written);
-        });
-  }
-
-  // The storage servers refuse the unchanged bytes if they arrive after the lease has ended and another
-  // client has written.
-  void SendJoinedChanges(uint32_t attempt_number) {
-    if (!are_pages_current_() || attempt_number > kMaxJoinedAttemptCount) return SendChanges();
-    handle_->file->WriteBack(
-        JoinExtents(changes_, getpagesize()),
-        WriteCondition{.is_cache_current = are_pages_current_, .keeps_size = true, .is_dirty_page = true},
-        request_.options(), [self = shared_from_this(), attempt_number](const Result<void>& written) {
-          if (written || written.error().code != ErrorCode::kAlreadyExists) return self->Finish(written);
-          self->SendJoinedChanges(attempt_number + 1);
-        });
+  void SendChanges() {
+    pages_->Send(handle_->file, SelectLocksOfMappings(request_.mount(), handle_->id), request_.options(),
+                 [self = shared_from_this()](const Result<void>& written) { self->Finish(written); });
   }
 
   // The kernel chooses the handle by the inode, so the stores may have been made through any writable one.
@@ -433,7 +384,7 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
   }
 
   void Finish(const Result<void>& written) {
-    if (!written && SwitchToHandleWithoutLostLock()) return VerifyMappingLocks(&WriteBack::SendAllChanges);
+    if (!written && SwitchToHandleWithoutLostLock()) return VerifyMappingLocks();
     if (written) {
       RecordWrite(request_.mount(), handle_);
       if (MountFile* file = request_.mount().files.Find(handle_->id)) file->last_write_back_handle = handle_;
@@ -443,18 +394,15 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
 
   // No other client has pages, so this need not wait for the announcement.
   void Reply(const Result<void>& written) {
-    written ? void(fuse_reply_write(request_.get(), data_.size()))
+    written ? void(fuse_reply_write(request_.get(), size_))
             : request_.ReplyError(ConvertToErrno(written.error().code));
-    kernel_->pages().EndWriteBack(offset_, data_.view(), written.has_value());
+    pages_->End(/*is_stored=*/written.has_value());
   }
 
   const KernelRequest request_;
   std::shared_ptr<MountHandle> handle_;
-  const std::shared_ptr<KernelFile> kernel_;
-  const uint64_t offset_;
-  const Buffer data_;
-  const std::vector<WriteExtent> changes_;  // Parts of `data_`.
-  const std::function<bool()> are_pages_current_;
+  const size_t size_;
+  const std::shared_ptr<PageWriteBack> pages_;
   const std::function<bool()> is_rejected_;
   bool has_opener_lost_lock_ = false;    // Of `handle_`.
   std::vector<uint64_t> tried_handles_;  // Their numbers.

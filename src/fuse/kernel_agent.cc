@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/fuse.h>
+#include <poll.h>
 #include <spawn.h>
 #include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
@@ -14,16 +15,11 @@
 #include "common/spawn_actions.h"
 #include "fuse/mount_table.h"
 #include "fuse/process_inspector.h"
+#include "protocol/timings.h"
 
 namespace fairfs {
 
-Result<void> KernelAgent::Start(int device, dev_t device_number, std::string mount_directory,
-                                std::string probe_directory, std::optional<KernelTraits> traits,
-                                std::function<bool()> has_open_files, Task on_ready) {
-  device_ = device;
-  device_number_ = device_number;
-  has_open_files_ = std::move(has_open_files);
-  mount_directory_ = std::move(mount_directory);
+Result<void> KernelAgent::SpawnProcess(int device) {
   // With a descriptor of its own, the requests that the daemon has read still end when the daemon dies.
   const FileDescriptor clone(open("/dev/fuse", O_RDWR | O_CLOEXEC | O_NONBLOCK));
   if (!clone || ioctl(clone.get(), FUSE_DEV_IOC_CLONE, &device) != 0)
@@ -48,6 +44,17 @@ Result<void> KernelAgent::Start(int device, dev_t device_number, std::string mou
   posix_spawn_file_actions_destroy(&actions);
   if (error_number != 0) return MakeSystemError(error_number, "starting fairfs mount-agent");
   process_id_ = process_id;
+  return {};
+}
+
+Result<void> KernelAgent::Start(int device, dev_t device_number, std::string mount_directory,
+                                std::string probe_directory, std::optional<KernelTraits> traits,
+                                std::function<bool()> has_open_files, Task on_ready) {
+  device_ = device;
+  device_number_ = device_number;
+  has_open_files_ = std::move(has_open_files);
+  mount_directory_ = std::move(mount_directory);
+  FAIRFS_RETURN_IF_ERROR(SpawnProcess(device));
   loop_.WatchDescriptor(socket_.get(), [this] { ReceiveReplies(); });
   traits_ = traits.value_or(traits_);
   Send({.kind = AgentCommand::Kind::kSetMount, .node = device_number, .path = probe_directory},
@@ -73,6 +80,19 @@ void KernelAgent::RetirePredecessor(FileDescriptor socket) {
   std::ignore = send(socket.get(), kRetirementMessage.data(), kRetirementMessage.size(), MSG_NOSIGNAL);
   for (AgentReply reply; TEMP_FAILURE_RETRY(recv(socket.get(), &reply, sizeof(reply), 0)) > 0;) continue;
   loop_.SchedulePeriodically(1s, [] { waitpid(-1, nullptr, WNOHANG); });
+}
+
+Result<void> KernelAgent::DropPagesAfterExit(int device, const std::vector<NodeId>& nodes) {
+  if (socket_ || nodes.empty()) return {};
+  FAIRFS_RETURN_IF_ERROR(SpawnProcess(device));
+  for (const NodeId node : nodes)
+    Send({.kind = AgentCommand::Kind::kWatch, .node = node, .length = kUnboundedSize});
+  shutdown(socket_.get(), SHUT_WR);
+  // No poll is sent meanwhile, so after this timeout the leases have expired anyway.
+  pollfd exit_event{socket_.get(), POLLIN};
+  std::ignore = TEMP_FAILURE_RETRY(poll(&exit_event, 1, kLeaseExpiryTime / 1ms));
+  socket_ = {};
+  return {};
 }
 
 void KernelAgent::Send(AgentCommand command, absl::AnyInvocable<void(int64_t)> done) {

@@ -112,6 +112,10 @@ class KernelAgent {
   // Returns once the agent of the program that this process ran before can no longer change a size.
   void RetirePredecessor(FileDescriptor socket);
 
+  // If the agent has exited, runs another one that drops the pages of `nodes`, and waits for it. The daemon
+  // must have stopped answering requests, and must keep its leases until this returns.
+  Result<void> DropPagesAfterExit(int device, const std::vector<NodeId>& nodes);
+
   // Lets the agent reach a lazily unmounted mount through the directories of the thread's process.
   void RecordOpener(uint32_t thread_id);
 
@@ -119,6 +123,7 @@ class KernelAgent {
   void Send(AgentCommand command, absl::AnyInvocable<void(int64_t)> done = nullptr);
 
  private:
+  Result<void> SpawnProcess(int device);
   void HandleUnmount(bool is_reachable);
   void ReceiveReplies();
 

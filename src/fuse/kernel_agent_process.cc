@@ -14,6 +14,7 @@
 #include <bit>
 #include <csignal>
 #include <functional>
+#include <span>
 #include <system_error>
 #include <thread>
 
@@ -33,6 +34,7 @@ constexpr Duration kExpiryDelay = 50ms;
 constexpr Duration kMaxExpiryTime = 300ms;
 constexpr Duration kSplitInterval = 5ms;
 constexpr uint64_t kSplitCount = 4;
+constexpr size_t kExpiryThreadCount = 16;  // At first. Starting one costs more than dropping a small file.
 constexpr Duration kMaintenanceInterval = 20ms;
 // In an expiry, each page that waits for the daemon needs a thread. The whole node may have only 32,768.
 constexpr size_t kMaxThreadCount = 6000;
@@ -105,6 +107,14 @@ class AgentProcess {
     uint64_t offset = 0;
     uint64_t length = 0;
     std::shared_ptr<std::atomic<bool>> is_done = std::make_shared<std::atomic<bool>>();
+  };
+
+  // The whole files of one expiry, which its threads take in turn.
+  struct RangeBatch {
+    std::vector<Range> ranges;
+    std::atomic<size_t> next_index = 0;
+
+    size_t CountStartedRanges() const { return std::min(next_index.load(), ranges.size()); }
   };
 
   // Unlike a timeout of poll, the timer counts the time of a suspension, and so fires as the machine resumes.
@@ -342,6 +352,18 @@ class AgentProcess {
     return is_started;
   }
 
+  void StartBatchThreads(const std::shared_ptr<RangeBatch>& batch, size_t count) {
+    const auto invalidate = [batch] {
+      for (size_t index = 0; (index = batch->next_index++) < batch->ranges.size();) {
+        const Range& range = batch->ranges[index];
+        InvalidatePages(kAgentDeviceDescriptor, range.node, range.offset, range.length);
+        *range.is_done = true;
+      }
+    };
+    count = std::min(count, batch->ranges.size() - batch->CountStartedRanges());
+    while (count != 0 && thread_count_ < kMaxThreadCount && TryStartThread(invalidate)) --count;
+  }
+
   // An invalidation stops at a page that is dirty or is being read or written back. It keeps that page
   // locked, but leaves the later ones readable. So this repeats the unfinished `ranges` in smaller ones, and
   // returns false if there is nothing left to split.
@@ -365,6 +387,8 @@ class AgentProcess {
     return has_split;
   }
 
+  static bool IsDone(const Range& range) { return *range.is_done; }
+
   static bool HasCommand() {
     pollfd socket{kAgentSocketDescriptor, POLLIN};
     return poll(&socket, 1, 0) != 0;
@@ -374,13 +398,29 @@ class AgentProcess {
   void Expire(bool is_daemon_silent = false) {
     expiry_time_ = TimePoint::max();
     const TimePoint end_time = clock_->GetTime() + kMaxExpiryTime;
-    std::vector<Range> ranges;
+    const auto batch = std::make_shared<RangeBatch>();
     for (const auto& [node, page_end] : page_ends_) {
-      if (page_end != 0 &&
-          (thread_count_ >= kMaxThreadCount || !StartInvalidation({node, 0, page_end}, ranges)))
-        expiry_tasks_.Push(node, MakeInvalidation(node, 0, 0), [](int64_t) {});
+      if (page_end != 0) batch->ranges.push_back({node, 0, page_end});
     }
-    while (!ranges.empty() && clock_->GetTime() < end_time) SplitRanges(ranges, end_time);
+    StartBatchThreads(batch, kExpiryThreadCount);
+    const std::span<const Range> files = batch->ranges;
+    std::vector<Range> ranges;  // Started, and not known to be done.
+    size_t listed_count = 0;
+    const auto list_files = [&](size_t end_index) {
+      const auto listed = files.subspan(listed_count, end_index - listed_count);
+      listed_count = end_index;
+      std::ranges::remove_copy_if(listed, std::back_inserter(ranges), IsDone);
+      return listed;
+    };
+    while ((listed_count < files.size() || !ranges.empty()) && clock_->GetTime() < end_time) {
+      const auto listed = list_files(batch->CountStartedRanges());
+      SplitRanges(ranges, end_time);
+      // Two threads replace each one that may be blocked.
+      StartBatchThreads(batch, 2 * (listed.size() - std::ranges::count_if(listed, IsDone)));
+    }
+    list_files(batch->CountStartedRanges());
+    for (const Range& range : files.subspan(listed_count))
+      expiry_tasks_.Push(range.node, MakeInvalidation(range.node, 0, 0), [](int64_t) {});
     for (const auto& [node, page_end] : page_ends_) SetUnboundedSize(kAgentDeviceDescriptor, node);
     while (is_daemon_silent && !HasCommand() && SplitRanges(ranges, clock_->GetTime() + kMaxExpiryTime))
       continue;

@@ -51,7 +51,8 @@ struct KernelFileContext {
   uint64_t mapped_invalidation_count = 0;
   TimePoint mapped_invalidation_time = TimePoint::min();
   uint32_t running_expiry_count = 0;  // The agent has yet to drop the pages and sizes of the ended leases.
-  bool has_mapped_pages = false;      // A page of such a file has been read since the last expiry.
+  uint32_t background_attempt_count = 0;  // The running steps that take a lease for which nothing waits.
+  bool has_mapped_pages = false;          // A page of such a file has been read since the last expiry.
   // The replies that set or read the kernel's size of each file. They can precede its first open.
   absl::flat_hash_map<FileId, std::shared_ptr<ReplyTracker>> size_accesses;
 

@@ -13,6 +13,8 @@ constexpr Duration kMaxProbeWait = 500ms;
 // The holder of the page lease may be in a truncation that waits for this step.
 constexpr Duration kMaxLoweringWait = 100ms;
 constexpr size_t kMaxDescriptorThreadCount = 16;
+// After an expiry all open files want their leases, and that work must not delay the next poll.
+constexpr uint32_t kMaxBackgroundAttemptCount = 32;
 // Writers wait for the refresh, and the leader ends all of this mount's leases after kFileLeaseDuration.
 constexpr Duration kOptionalRefreshTimeout = 1500ms;
 
@@ -157,6 +159,8 @@ bool KernelFile::IsOpenWaiting() const {
 }
 
 bool KernelFile::ShouldTryLease() const {
+  if (IsUnbounded() && !IsOpenWaiting() && context_.background_attempt_count >= kMaxBackgroundAttemptCount)
+    return false;
   return NeedsSize() && !PrefersUnboundedSize() && !is_handle_lost_ && policy_.IsAttemptDue(GetTime()) &&
          (IsOpenWaiting() || (leases_.IsValid() && !leases_.IsPollFailing()));
 }
@@ -263,6 +267,8 @@ void KernelFile::Advance() {
     if (needs_refresh) return Refresh();
     if (!current_step_waiters_.empty() && !size_.IsApplied()) return ApplySize();
   } else if (NeedsLease() ? !leases_.IsLeaderUnreachable() : ShouldTryLease()) {
+    is_background_attempt_ = !NeedsLease() && !IsOpenWaiting();
+    if (is_background_attempt_) ++context_.background_attempt_count;
     return has_failed_size_query_ ? CheckSizeQuery() : AcquireLease();
   } else if (NeedsSize() && !IsUnbounded()) {
     return GiveUpLease();
@@ -273,6 +279,7 @@ void KernelFile::Advance() {
 void KernelFile::FinishStep() {
   const auto self = shared_from_this();
   is_acquiring_ = is_refreshing_ = is_growth_delayed_ = false;
+  if (std::exchange(is_background_attempt_, false)) --context_.background_attempt_count;
   for (Task& done : std::exchange(current_step_waiters_, {})) done();
   is_busy_ = false;
   ScheduleLeaseAttempt();

@@ -96,9 +96,12 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   void RejectStores(Task done);
   // Returns a function that returns whether that applies to a write-back that begins now.
   std::function<bool()> WatchRejections();
-  // Returns the parts of the written-back `data` that a program has changed. KernelPages::EndWriteBack must
-  // follow.
+  // Returns the parts of the written-back `data` that a program has changed. EndWriteBack must follow.
   std::vector<WriteExtent> BeginWriteBack(uint64_t offset, std::string_view data);
+  void EndWriteBack(uint64_t offset, std::string_view data, bool is_stored);
+  // Returns a function that returns whether the lease under which the present pages were read has lasted.
+  // Unlike with WatchPages, the file may have been truncated.
+  std::function<bool()> WatchPageLease();
   // Returns null unless the pages were read under the exclusive lease, and otherwise a function that returns
   // whether that has lasted.
   std::function<bool()> WatchPages();
@@ -218,6 +221,9 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   void HandleRecall(NoticeCallback done);
   // The file may have changed under the pages.
   void OutdatePages();
+  // Runs in the background, for the pages that have been read or written back. See PageWriteBack.
+  void ScheduleVersionQuery();
+  void QueryVersionLimits();
   Write RegisterWrite(uint32_t thread_id, uint64_t offset, uint64_t length, bool is_append);
   bool HasBlockedWriter(uint32_t running_thread_id) const;
 
@@ -254,7 +260,8 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
 
   bool is_busy_ = false;
   bool is_acquiring_ = false;
-  bool is_refreshing_ = false;      // Until `size` is current.
+  bool is_background_attempt_ = false;  // The running step.
+  bool is_refreshing_ = false;          // Until `size` is current.
   bool is_growth_delayed_ = false;  // Pages are served at the old size, because a probe may wait for them.
   bool is_copying_ = false;
   bool has_failed_size_query_ = false;  // The last one.
@@ -284,12 +291,14 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   bool has_watched_pages_ = false;
   bool has_outdated_pages_ = false;    // They are dropped by the next refresh.
   uint64_t exclusive_generation_ = 0;  // Nonzero while all pages have been read under one exclusive lease.
+  uint64_t page_generation_ = 0;       // The `lease_generation_` of the last page read under a lease.
   uint64_t granted_read_count_ = 0;    // The reads that a recall of the page lease waits for.
   TimePoint grant_time_;               // Of the page lease.
   uint64_t started_rejection_count_ = 0;
   uint64_t ended_rejection_count_ = 0;
   bool is_use_scheduled_ = false;
   bool is_drop_scheduled_ = false;
+  bool is_querying_versions_ = false;
 };
 
 }  // namespace fairfs

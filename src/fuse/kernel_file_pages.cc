@@ -12,6 +12,7 @@ constexpr Duration kMaxTurnTime = 50ms;
 constexpr Duration kMaxPageReadTime = 1s;
 // How long a page is kept that was read without a lease, while no metadata server answered.
 constexpr Duration kUnleasedPageLifetime = 1s;
+constexpr Duration kVersionQueryTimeout = kFileLeaseDuration;  // A close waits for the query.
 
 }  // namespace
 
@@ -147,9 +148,10 @@ std::function<bool()> KernelFile::WatchRejections() {
 void KernelFile::HandleNewPages(PageReader::Access access) {
   has_watched_pages_ = watched_page_end_.has_value();
   if (access == PageReader::Access::kLeased) {
+    page_generation_ = lease_generation_;
     if (pages_.IsEmpty() && page_lease_.IsHeld(/*is_exclusive=*/true))
       exclusive_generation_ = page_lease_.request_number();
-    return;
+    return ScheduleVersionQuery();
   }
   has_outdated_pages_ = true;
   if (std::exchange(is_drop_scheduled_, true)) return;
@@ -165,6 +167,41 @@ std::vector<WriteExtent> KernelFile::BeginWriteBack(uint64_t offset, std::string
   std::vector<WriteExtent> changes = pages_.BeginWriteBack(offset, data);
   if (is_page_cleared) DropPages({end, end + 1}, [] {});
   return changes;
+}
+
+void KernelFile::EndWriteBack(uint64_t offset, std::string_view data, bool is_stored) {
+  if (!pages_.IsDropping({offset, offset + data.size()})) ScheduleVersionQuery();
+  pages_.EndWriteBack(offset, data, is_stored);
+}
+
+void KernelFile::ScheduleVersionQuery() {
+  if (exclusive_generation_ == 0 || std::exchange(is_querying_versions_, true)) return;
+  context_.executor.Post([self = shared_from_this()] { self->QueryVersionLimits(); });
+}
+
+void KernelFile::QueryVersionLimits() {
+  const std::shared_ptr<MountHandle> handle = FindMappableHandle();
+  const std::vector<ByteRange> ranges = pages_.originals().TakeUnversionedRanges();
+  is_querying_versions_ = handle && exclusive_generation_ != 0 && !ranges.empty();
+  if (!is_querying_versions_) return;
+  handle->file->QueryVersionLimits(
+      ranges, {kVersionQueryTimeout},
+      [weak = weak_from_this(),
+       generation = exclusive_generation_](Result<std::vector<VersionLimit>> limits) {
+        const std::shared_ptr<KernelFile> self = weak.lock();
+        if (!self) return;
+        if (limits && self->HasLease() && self->exclusive_generation_ == generation) {
+          for (const VersionLimit& limit : *limits) self->pages_.originals().RecordVersionLimit(limit);
+        }
+        self->QueryVersionLimits();
+      });
+}
+
+// The pages of an ended lease are dropped before the next lease reads any.
+std::function<bool()> KernelFile::WatchPageLease() {
+  return [self = shared_from_this(), generation = page_generation_] {
+    return self->HasLease() && self->lease_generation_ == generation;
+  };
 }
 
 std::function<bool()> KernelFile::WatchPages() {

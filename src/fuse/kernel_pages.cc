@@ -8,6 +8,8 @@ namespace {
 // Half of the agent's usual threads, so that the drops of other files need not wait.
 constexpr uint64_t kParallelInvalidationCount = 32;
 constexpr uint64_t kMinParallelPageCount = 4;
+// The end of each part shows the leader that the drop makes progress.
+constexpr uint64_t kMaxPartBytes = 16 * kMiB;
 
 }  // namespace
 
@@ -46,7 +48,7 @@ void KernelPages::Drop(ByteRange range, Task done) {
   range = AlignToPages(range);
   if (!present_.Overlaps(range)) return done();
   const auto drop = drops_.emplace_back(std::make_shared<PendingDrop>(PendingDrop{range, std::move(done)}));
-  Invalidate(drop, range);
+  InvalidateInParts(drop, kMaxPartBytes);
   HandleInvalidationEnd(drop);
 }
 
@@ -64,7 +66,9 @@ void KernelPages::Invalidate(const std::shared_ptr<PendingDrop>& drop, ByteRange
     if (is_mappable_) ++context_.mapped_invalidation_count;
     Task finish = lifetime_.Guard([this, weak_drop = std::weak_ptr(drop), part] {
       const std::shared_ptr<PendingDrop> pending = weak_drop.lock();
-      if (pending && pending->invalidations.remove(part) != 0) HandleInvalidationEnd(pending);
+      if (!pending || pending->invalidations.remove(part) == 0) return;
+      context_.client.GetLeaseClient().RecordProgress(file_);
+      HandleInvalidationEnd(pending);
     });
     context_.kernel.InvalidatePages(
         file_, *part,
@@ -78,27 +82,45 @@ void KernelPages::Invalidate(const std::shared_ptr<PendingDrop>& drop, ByteRange
   }
 }
 
-void KernelPages::Parallelize(const std::shared_ptr<PendingDrop>& drop) {
+std::vector<ByteRange> KernelPages::ListPresentRuns(ByteRange range) const {
   std::vector<ByteRange> runs;
-  uint64_t byte_count = 0;
-  for (const auto& [begin, end] : present_.ranges()) {
-    if (!DoOverlap({begin, end}, drop->range)) continue;
-    runs.push_back(Intersect({begin, end}, drop->range));
-    byte_count += runs.back().end - runs.back().begin;
-  }
-  const uint64_t part_bytes = std::max(AlignToPages({0, byte_count / kParallelInvalidationCount}).end,
-                                       kMinParallelPageCount * getpagesize());
-  if (byte_count <= part_bytes) return;
-  uint64_t part_begin = runs.front().begin;
+  auto run = present_.ranges().upper_bound(range.begin);
+  if (run != present_.ranges().begin() && std::prev(run)->second > range.begin) --run;
+  for (; run != present_.ranges().end() && run->first < range.end; ++run)
+    runs.push_back(Intersect({run->first, run->second}, range));
+  return runs;
+}
+
+void KernelPages::InvalidateInParts(const std::shared_ptr<PendingDrop>& drop, uint64_t part_bytes) {
+  uint64_t part_begin = drop->range.begin;
   uint64_t missing_bytes = part_bytes;
-  for (ByteRange run : runs) {
-    while (run.end - run.begin >= missing_bytes) {
+  for (ByteRange run : ListPresentRuns(drop->range)) {
+    while (run.end - run.begin > missing_bytes) {
       run.begin += std::exchange(missing_bytes, part_bytes);
       Invalidate(drop, {std::exchange(part_begin, run.begin), run.begin});
     }
     missing_bytes -= run.end - run.begin;
   }
-  Invalidate(drop, {part_begin, runs.back().end});
+  Invalidate(drop, {part_begin, drop->range.end});
+}
+
+ByteRange KernelPages::SelectEvictedRange(uint64_t byte_count) {
+  if (!present_.Overlaps({eviction_offset_, UINT64_MAX})) eviction_offset_ = 0;
+  const uint64_t begin = eviction_offset_;
+  for (const ByteRange& run : ListPresentRuns({begin, UINT64_MAX})) {
+    const uint64_t length = std::min(run.end - run.begin, byte_count);
+    eviction_offset_ = run.begin + length;
+    if ((byte_count -= length) == 0) break;
+  }
+  return {begin, eviction_offset_};
+}
+
+void KernelPages::Parallelize(const std::shared_ptr<PendingDrop>& drop) {
+  uint64_t byte_count = 0;
+  for (const ByteRange& run : ListPresentRuns(drop->range)) byte_count += run.end - run.begin;
+  const uint64_t part_bytes = std::max(AlignToPages({0, byte_count / kParallelInvalidationCount}).end,
+                                       kMinParallelPageCount * getpagesize());
+  if (part_bytes < std::min(byte_count, kMaxPartBytes)) InvalidateInParts(drop, part_bytes);
 }
 
 // On Linux 6.1 and 6.12, an invalidation does not wait for a write-back that has already begun.
@@ -144,6 +166,7 @@ std::vector<WriteExtent> KernelPages::BeginWriteBack(uint64_t offset, std::strin
 void KernelPages::EndWriteBack(uint64_t offset, std::string_view data, bool is_stored) {
   write_backs_.erase(std::ranges::find(write_backs_, ByteRange{offset, offset + data.size()}));
   if (is_stored) originals_.RecordWriteBack(offset, data);
+  if (IsDropping({offset, offset + data.size()})) context_.client.GetLeaseClient().RecordProgress(file_);
   FinishDrops();
 }
 

@@ -19,6 +19,10 @@ class KernelPages {
   KernelPages(KernelFileContext& context, FileId file);
 
   bool IsEmpty() const { return present_.IsEmpty(); }
+  uint64_t GetByteCount() const { return present_.GetByteCount(); }
+  // Returns a range with `byte_count` bytes of pages, or fewer at the end. Successive calls go round the
+  // file.
+  ByteRange SelectEvictedRange(uint64_t byte_count);
   bool MayHavePages(ByteRange range) const { return present_.Overlaps(range); }
   // Whether the pages can become dirty. That must start while there are none.
   void SetMappable(bool is_mappable) { is_mappable_ = is_mappable; }
@@ -51,6 +55,9 @@ class KernelPages {
 
   // Invalidates the pages of `range` that lie between the waiting reads.
   void Invalidate(const std::shared_ptr<PendingDrop>& drop, ByteRange range);
+  std::vector<ByteRange> ListPresentRuns(ByteRange range) const;
+  // Each part has `part_bytes` of present pages.
+  void InvalidateInParts(const std::shared_ptr<PendingDrop>& drop, uint64_t part_bytes);
   // Adds invalidations for equal parts of the pages, because each writes one page back at a time.
   void Parallelize(const std::shared_ptr<PendingDrop>& drop);
   void HandleInvalidationEnd(const std::shared_ptr<PendingDrop>& drop);
@@ -60,6 +67,7 @@ class KernelPages {
   const FileId file_;
   bool is_mappable_ = false;
   RangeSet present_;
+  uint64_t eviction_offset_ = 0;
   std::list<ByteRange> reads_;
   std::list<ByteRange> write_backs_;
   std::list<std::shared_ptr<PendingDrop>> drops_;

@@ -292,6 +292,12 @@ Result<void> RunMount(MountOptions options, std::unique_ptr<SavedMount> saved, T
   // The connection lasts until the flush has ended, and no caller may wait for that.
   state.channel.FailPendingRequests();
   state.agent.Send({.kind = AgentCommand::Kind::kRefuseRequests});
+  std::vector<NodeId> open_nodes;
+  for (const std::shared_ptr<MountHandle>& handle : state.files.ListHandles())
+    open_nodes.push_back(handle->id.value);
+  if (const Result<void> dropped = state.agent.DropPagesAfterExit(fuse_session_fd(session), open_nodes);
+      !dropped)
+    spdlog::error("the pages of open files may become stale: {}", dropped.error().message);
   UnmountSession(session, options.directory, device_number, is_resumed);
   state.read_cache.Clear();
   Result<void> flushed = FlushBufferedWrites(state);

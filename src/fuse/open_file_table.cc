@@ -15,6 +15,15 @@ constexpr Duration kPermissionTimeout = 1s;
 constexpr size_t kMaxCheckedThreadCount = 65536;
 constexpr uint64_t kPageCheckIntervalBytes = 16 * kMiB;
 constexpr size_t kMaxUnreportedErrorCount = 65536;
+// When the leases expire, the agent must drop all pages before the leader stops waiting. One core drops this
+// much in about 0.25 s.
+constexpr uint64_t kMaxPageBytes = kGiB;
+constexpr uint64_t kFileOverheadBytes = 64 * kKiB;  // A file with pages takes as long as this many bytes.
+constexpr uint64_t kMinEvictedBytes = 2 * kPageCheckIntervalBytes;
+
+uint64_t ComputeDropCost(KernelFile& file) {
+  return file.pages().IsEmpty() ? 0 : file.pages().GetByteCount() + kFileOverheadBytes;
+}
 
 uint64_t GetOriginalPageLimit() { return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize() / 8; }
 
@@ -233,8 +242,38 @@ bool OpenFileTable::HasMappedPages() const {
 }
 
 void OpenFileTable::RecordPageRead(size_t byte_count) {
-  if ((unchecked_page_bytes_ += byte_count) < kPageCheckIntervalBytes || files_.empty()) return;
+  unchecked_page_bytes_ += std::max<uint64_t>(byte_count, kFileOverheadBytes);
+  if (unchecked_page_bytes_ < kPageCheckIntervalBytes || files_.empty()) return;
   unchecked_page_bytes_ = 0;
+  LimitPages();
+  LimitOriginalPages();
+}
+
+// The largest files go first, so that a stream through one file leaves the others their pages.
+void OpenFileTable::LimitPages() {
+  std::vector<std::pair<uint64_t, KernelFile*>> costs;
+  uint64_t total_cost = 0;
+  for (const auto& [id, file] : files_) {
+    const uint64_t cost = ComputeDropCost(*file.kernel);
+    total_cost += cost;
+    if (cost != 0) costs.emplace_back(cost, file.kernel.get());
+  }
+  if (total_cost <= kMaxPageBytes + evicted_cost_) return;
+  uint64_t excess = std::max(total_cost - kMaxPageBytes - evicted_cost_, kMinEvictedBytes);
+  std::ranges::make_heap(costs, {}, &std::pair<uint64_t, KernelFile*>::first);
+  for (; excess != 0 && !costs.empty(); costs.pop_back()) {
+    std::ranges::pop_heap(costs, {}, &std::pair<uint64_t, KernelFile*>::first);
+    const auto [file_cost, file] = costs.back();
+    const uint64_t cost = std::min(file_cost, excess);
+    const ByteRange range = cost == file_cost ? kWholeFile : file->pages().SelectEvictedRange(cost);
+    if (file->pages().IsDropping(AlignToPages(range))) continue;
+    excess -= cost;
+    evicted_cost_ += cost;
+    file->DropPages(range, [this, cost] { evicted_cost_ -= cost; });
+  }
+}
+
+void OpenFileTable::LimitOriginalPages() {
   const auto get_bytes = [](const auto& entry) {
     return entry.second.kernel->pages().originals().GetByteCount();
   };

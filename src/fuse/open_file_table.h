@@ -121,7 +121,7 @@ class OpenFileTable final : public LeaseCache {
 
   // Whether this mount has all of the file's writable handles, as far as the cache knows.
   bool IsOnlyWriter(FileId file);
-  // Keeps the memory of all original pages bounded.
+  // Keeps the kernel's pages, and the memory of all original pages, bounded.
   void RecordPageRead(size_t byte_count);
 
   void HandleNotice(const LeaseNotice& notice, NoticeCallback done) override;
@@ -131,6 +131,8 @@ class OpenFileTable final : public LeaseCache {
  private:
   // Runs `step` for each open file, and `done` once all have ended.
   void RunForEachFile(void (KernelFile::*step)(Task), Task done);
+  void LimitPages();
+  void LimitOriginalPages();
   // A kept handle must not keep a removed file alive.
   void EvictUnlessLinked(FileId file);
 
@@ -149,6 +151,7 @@ class OpenFileTable final : public LeaseCache {
   std::array<absl::flat_hash_set<FileId>, 2> unbounded_files_;
   absl::flat_hash_map<uint32_t, TimePoint> buffer_check_times_;  // By thread.
   uint64_t unchecked_page_bytes_ = 0;
+  uint64_t evicted_cost_ = 0;            // Of the running drops of LimitPages.
   size_t permission_refresh_count_ = 0;  // Of the agent's running commands.
 };
 

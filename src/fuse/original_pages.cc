@@ -3,12 +3,10 @@
 #include <algorithm>
 #include <utility>
 
-#include "fuse/range_set.h"
-
 namespace fairfs {
 namespace {
 
-constexpr uint64_t kPageOverheadBytes = 96;
+constexpr uint64_t kPageOverheadBytes = 112;
 constexpr size_t kMaxDroppedRangeCount = 1024;
 
 void AppendExtent(const WriteExtent& extent, size_t max_gap, std::vector<WriteExtent>& extents) {
@@ -20,7 +18,9 @@ void AppendExtent(const WriteExtent& extent, size_t max_gap, std::vector<WriteEx
 
 }  // namespace
 
-void OriginalPages::StoreBytes(Page& page, std::string_view bytes) {
+void OriginalPages::StoreBytes(uint64_t page_index, Page& page, std::string_view bytes) {
+  page.version_limit = nullptr;
+  unversioned_.Insert({page_index * page_size_, (page_index + 1) * page_size_});
   byte_count_ -= page.bytes.size();
   page.bytes = std::string(bytes.substr(0, bytes.find_last_not_of('\0') + 1));
   byte_count_ += page.bytes.size();
@@ -32,7 +32,7 @@ void OriginalPages::RecordRead(uint64_t offset, std::string_view data, size_t le
     if (is_new) byte_count_ += kPageOverheadBytes;
     RecordDrop(entry->first, std::exchange(entry->second.write_back_time, std::nullopt));
     entry->second.kernel_end = SIZE_MAX;
-    StoreBytes(entry->second, data.substr(std::min(position, data.size()), page_size_));
+    StoreBytes(entry->first, entry->second, data.substr(std::min(position, data.size()), page_size_));
   }
 }
 
@@ -66,11 +66,41 @@ void OriginalPages::RecordWriteBack(uint64_t offset, std::string_view data) {
     if (const auto page = pages_.find(offset / page_size_); page != pages_.end()) {
       std::string bytes = page->second.bytes;
       bytes.resize(page_size_);
-      StoreBytes(page->second, bytes.replace(offset % page_size_, part.size(), part));
+      StoreBytes(page->first, page->second, bytes.replace(offset % page_size_, part.size(), part));
     }
     offset += part.size();
     data.remove_prefix(part.size());
   }
+}
+
+std::optional<std::string> OriginalPages::FindBytes(ByteRange range) const {
+  const auto page = pages_.find(range.begin / page_size_);
+  if (page == pages_.end()) return std::nullopt;
+  std::string bytes = page->second.bytes;
+  bytes.resize(page_size_);
+  return bytes.substr(range.begin % page_size_, range.end - range.begin);
+}
+
+std::vector<ByteRange> OriginalPages::TakeUnversionedRanges() {
+  std::vector<ByteRange> ranges;
+  for (const auto& [begin, end] : unversioned_.ranges()) ranges.push_back({begin, end});
+  unversioned_ = {};
+  return ranges;
+}
+
+void OriginalPages::RecordVersionLimit(const VersionLimit& limit) {
+  const auto shared_limit = std::make_shared<const VersionLimit>(limit);
+  for (auto page = pages_.lower_bound(limit.range.begin / page_size_);
+       page != pages_.end() && page->first * page_size_ < limit.range.end; ++page) {
+    if (!unversioned_.Overlaps({page->first * page_size_, (page->first + 1) * page_size_}))
+      page->second.version_limit = shared_limit;
+  }
+}
+
+std::optional<VersionLimit> OriginalPages::FindVersionLimit(uint64_t offset) const {
+  const auto page = pages_.find(offset / page_size_);
+  if (page == pages_.end() || !page->second.version_limit) return std::nullopt;
+  return *page->second.version_limit;
 }
 
 void OriginalPages::RecordWriteBackTime(ByteRange range, TimePoint time) {
@@ -118,6 +148,7 @@ void OriginalPages::VisitPages(absl::FunctionRef<void(uint64_t, const std::strin
 }
 
 void OriginalPages::Forget(ByteRange range) {
+  unversioned_.Erase(range);
   auto page = pages_.lower_bound(range.begin / page_size_);
   while (page != pages_.end() && page->first * page_size_ < range.end) {
     byte_count_ -= page->second.bytes.size() + kPageOverheadBytes;

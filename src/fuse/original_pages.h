@@ -9,8 +9,8 @@
 #include <string>
 #include <vector>
 
-#include "fairfs/client.h"
-#include "protocol/layout.h"
+#include "client/client_core.h"
+#include "fuse/range_set.h"
 
 namespace fairfs {
 
@@ -26,6 +26,17 @@ class OriginalPages {
   // data past `end`. Zeros there are then no changes until the page is read again.
   bool RecordKernelEnd(uint64_t end);
   void RecordWriteBack(uint64_t offset, std::string_view data);
+
+  // Returns the recorded bytes of `range`, which lies in one page.
+  std::optional<std::string> FindBytes(ByteRange range) const;
+
+  // Returns the pages that have been read or written back since the last call.
+  std::vector<ByteRange> TakeUnversionedRanges();
+  // For a query of those ranges, before whose end no other client can have written them.
+  void RecordVersionLimit(const VersionLimit& limit);
+  // Returns the limit between the recorded bytes of the page at `offset` and all later writes, if it is
+  // known.
+  std::optional<VersionLimit> FindVersionLimit(uint64_t offset) const;
 
   // The pages of `range` are clean from `time` on, even if a direct read has pinned them.
   void RecordWriteBackTime(ByteRange range, TimePoint time);
@@ -44,7 +55,8 @@ class OriginalPages {
   struct Page {
     std::optional<TimePoint> write_back_time;  // Of the last one.
     size_t kernel_end = SIZE_MAX;
-    std::string bytes;  // Without the trailing zeros.
+    std::shared_ptr<const VersionLimit> version_limit;  // May be null.
+    std::string bytes;                                  // Without the trailing zeros.
   };
 
   struct DroppedRange {
@@ -52,12 +64,13 @@ class OriginalPages {
     TimePoint write_back_time;
   };
 
-  void StoreBytes(Page& page, std::string_view bytes);
+  void StoreBytes(uint64_t page_index, Page& page, std::string_view bytes);
   void RecordDrop(uint64_t page_index, std::optional<TimePoint> write_back_time);
 
   const size_t page_size_;
   std::map<uint64_t, Page> pages_;           // By index.
   std::deque<DroppedRange> dropped_ranges_;  // The first also covers the discarded ones.
+  RangeSet unversioned_;
   uint64_t byte_count_ = 0;
 };
 

@@ -23,6 +23,8 @@ class RangeSet {
  public:
   bool IsEmpty() const { return ends_.empty(); }
 
+  uint64_t GetByteCount() const { return byte_count_; }
+
   bool Overlaps(ByteRange range) const {
     const auto next = ends_.lower_bound(range.end);
     return range.begin < range.end && next != ends_.begin() && std::prev(next)->second > range.begin;
@@ -33,14 +35,17 @@ class RangeSet {
     auto next = ends_.upper_bound(range.end);
     while (next != ends_.begin() && std::prev(next)->second >= range.begin) {
       range = {std::min(range.begin, std::prev(next)->first), std::max(range.end, std::prev(next)->second)};
+      byte_count_ -= std::prev(next)->second - std::prev(next)->first;
       ends_.erase(std::prev(next));
     }
+    byte_count_ += range.end - range.begin;
     ends_.emplace_hint(next, range.begin, range.end);
   }
 
   void Erase(ByteRange range) {
     while (Overlaps(range)) {
       const auto node = ends_.extract(std::prev(ends_.lower_bound(range.end)));
+      byte_count_ -= std::min(node.mapped(), range.end) - std::max(node.key(), range.begin);
       if (node.key() < range.begin) ends_.emplace(node.key(), range.begin);
       if (node.mapped() > range.end) ends_.emplace(range.end, node.mapped());
     }
@@ -51,6 +56,7 @@ class RangeSet {
 
  private:
   std::map<uint64_t, uint64_t> ends_;
+  uint64_t byte_count_ = 0;
 };
 
 }  // namespace fairfs

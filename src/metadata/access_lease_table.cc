@@ -138,7 +138,7 @@ bool AccessLeaseTable::RecallConflicts(FileId id, LeasedFile& file, const Reques
   return must_wait;
 }
 
-// A holder that does not drop its pages in time loses its leases. Its writes may take any time.
+// A holder that stops dropping its pages loses its leases. Its writes may take any time.
 void AccessLeaseTable::Recall(FileId id, Lease& lease) {
   LeaseHolder& holder = *lease.holder;
   const auto send_notice = [&](const LeaseNotice& notice, Task done) {

@@ -74,6 +74,9 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   void HandleRelease(LeaseHolder& holder, const LeaseRelease& release) override;
   void HandleRemoval(LeaseHolder& holder) override;
   TimePoint GetLeaseLimit(const LeaseHolder& holder) override;
+  bool IsWriter(LeaseHolder& holder, FileId file) override {
+    return FindLease(holder, file, LeaseKind::kWrite) != nullptr;
+  }
 
   // Sends the notices that the writes of a transaction require.
   void HandleWrites(const WriteSet& writes);

@@ -25,11 +25,12 @@ const PendingNotice* FindOldestLeaseNotice(const LeaseHolder& holder) {
   return nullptr;
 }
 
-// A holder that polls but does not acknowledge a notice is not renewed past that notice.
+// A holder that polls but does not acknowledge a notice is not renewed past that notice, or its last
+// progress.
 TimePoint GetRenewalTime(const LeaseHolder& holder) {
   const PendingNotice* oldest = FindOldestLeaseNotice(holder);
   const TimePoint time = std::max(holder.poll_time, holder.answer_time);
-  return oldest == nullptr ? time : std::min(time, oldest->creation_time);
+  return oldest == nullptr ? time : std::min(time, std::max(oldest->creation_time, holder.progress_time));
 }
 
 // The time for which the leader has held the poll counts too, as it would pass on the slowest clock.
@@ -149,6 +150,7 @@ void LeaseHolders::HandlePoll(const Peer& peer, const PollLeasesRequest& request
   for (const NoticeAcknowledgement& acknowledgement : request.acknowledgements)
     Acknowledge(*holder, acknowledgement);
   for (const LeaseRelease& release : request.releases) observer_.HandleRelease(*holder, release);
+  if (request.has_progress) RecordProgress(*holder);
   AnswerPoll(*holder);
   RecordPoll(*holder, executor_.GetTime(), request.wait_time, next_wait_time);
   UpdateSuspension(*holder);
@@ -202,6 +204,16 @@ void LeaseHolders::Acknowledge(LeaseHolder& holder, const NoticeAcknowledgement&
     }
     barrier->CompleteNotice();
   }
+}
+
+// Without the cluster key, a holder can delay only the files that it could also keep busy with writes.
+void LeaseHolders::RecordProgress(LeaseHolder& holder) {
+  const auto may_delay = [&](const auto& entry) {
+    const LeaseNotice& notice = entry.second.notice;
+    return notice.kind == NoticeKind::kDrainWrites || observer_.IsWriter(holder, notice.file);
+  };
+  if (holder.is_caching && (holder.has_cluster_key || std::ranges::all_of(holder.notices, may_delay)))
+    holder.progress_time = executor_.GetTime();
 }
 
 void LeaseHolders::RecordNoticeDelay(const LeaseHolder& holder, const PendingNotice& pending) {

@@ -51,8 +51,9 @@ struct LeaseHolder {
   TimePoint answer_time;  // Of the last poll, but at most `wait_time` after it.
   Duration wait_time{};
   Callback<PollLeasesReply> poll;
-  TimePoint lease_end_time;                   // The latest of its replies.
-  TimePoint sharing_time = TimePoint::min();  // When it last needed kContents of a file with another writer.
+  TimePoint progress_time = TimePoint::min();  // See PollLeasesRequest::has_progress.
+  TimePoint lease_end_time;                    // The latest of its replies.
+  TimePoint sharing_time = TimePoint::min();   // When it last needed kContents of a file with another writer.
   // These three apply to a holder without caches.
   Duration next_wait_time{};
   TimePoint stamp_end_time;  // It relies on no stamp after this time.
@@ -69,6 +70,7 @@ class LeaseHolders {
     virtual void HandleRemoval(LeaseHolder& holder) = 0;
     // No renewal extends the holder's leases past this time.
     virtual TimePoint GetLeaseLimit(const LeaseHolder& holder) = 0;
+    virtual bool IsWriter(LeaseHolder& holder, FileId file) = 0;
 
    protected:
     ~Observer() = default;
@@ -111,6 +113,7 @@ class LeaseHolders {
   void Register(const Peer& peer, const PollLeasesRequest& request, Duration next_wait_time,
                 Callback<PollLeasesReply> done);
   void Acknowledge(LeaseHolder& holder, const NoticeAcknowledgement& acknowledgement);
+  void RecordProgress(LeaseHolder& holder);
   void RecordNoticeDelay(const LeaseHolder& holder, const PendingNotice& pending);
   PollLeasesReply BuildReply(LeaseHolder& holder);
   void AnswerPoll(LeaseHolder& holder);

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include "fuse/page_write_back.h"
+
 namespace fairfs {
 namespace {
 
@@ -135,14 +137,14 @@ void ModelKernel::WriteBack(uint64_t index) {
   ++queued_write_back_count_;
   RunLater([=, this] {
     --queued_write_back_count_;
-    file_->handles().front()->file->WriteBack(
-        file_->BeginWriteBack(offset, *data),
-        WriteCondition{.may_replace_any_data = true, .keeps_size = true, .is_dirty_page = true},
-        MakeOptions(), [=, this](const Result<void>& written) {
-          write_backs_.erase(index);
-          WakeWaiters();
-          file_->pages().EndWriteBack(offset, *data, written.has_value());
-        });
+    const auto write_back = std::make_shared<PageWriteBack>(file_, offset, Buffer::CopyFrom(*data));
+    write_back->Send(file_->handles().front()->file, /*is_fencing_lock=*/nullptr, MakeOptions(),
+                     [=, this](const Result<void>& written) {
+                       if (!written) ++failed_write_back_count_;
+                       write_backs_.erase(index);
+                       WakeWaiters();
+                       write_back->End(written.has_value());
+                     });
   });
 }
 

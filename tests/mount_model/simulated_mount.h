@@ -33,6 +33,7 @@ class ModelKernel final : public KernelControl {
   Task BeginStat(const FileAttributes& attributes);
   void WriteBackDirtyPages();
   bool HasUnwrittenStores() const;
+  uint64_t failed_write_back_count() const { return failed_write_back_count_; }
   // The agent hides all pages and makes the size unbounded once the leases have ended.
   void SetExpiryTime(TimePoint time) { expiry_time_ = time; }
   void Expire();
@@ -74,6 +75,7 @@ class ModelKernel final : public KernelControl {
   std::map<uint64_t, Page> pages_;
   std::set<uint64_t> write_backs_;  // By page index.
   size_t queued_write_back_count_ = 0;
+  uint64_t failed_write_back_count_ = 0;
   std::list<std::pair<std::function<bool()>, Task>> waiters_;
 };
 
@@ -93,6 +95,7 @@ class SimulatedMount final : public SimulatedHost, private LeaseCache {
   bool IsOpen() const { return file_ != nullptr; }
   bool is_writable() const { return is_writable_; }
   ModelKernel& kernel() { return *kernel_; }
+  LeaseClient& leases() { return core_->GetLeaseClient(); }
   KernelFile& file() { return *file_; }
   FileHandle& handle() { return *file_->handles().front()->file; }
   using SimulatedHost::executor;

@@ -1,0 +1,26 @@
+# LOSS608: a slow or late write-back replaces another node's later write
+
+**Found by** a model tester. Node a fills a shared mapping, and node b then writes and syncs. With 8 MiB of stores and a job limit of 1 MiB/s,
+or with one page and a pause or partition of 3 s, the file ended with a's earlier bytes.
+
+**Cause.** A recall had to be acknowledged within one lease, however many pages were dirty. After that the leader let b write, and a's remaining
+write-backs were unconditional.
+
+**Fix.**
+
+- A poll says whether pages that a notice waits for have been dropped or written back since the last poll. The leader then counts the holder's notices
+  as sent now. Invalidations have at most 16 MiB each, so that a drop of clean pages shows progress too.
+- `PageWriteBack` sends every write-back with a version limit. Under the lease it queries one first. For the time after the lease, each page keeps the limit from a
+  background query that follows its read or write-back. After a refusal, the mount reads the range and sends each run that still has its original bytes.
+  A refused run gives `EIO`.
+
+Comparing bytes alone was rejected, because it misses a write of the original value, such as zeros. It remains for a page without a usable limit.
+Failing every late write-back was rejected, because each election would discard stores that nobody has overwritten.
+
+**Tests.** `WriteBackTest` in `tests/mount_model`, whose model kernel now uses `PageWriteBack`. `mount/slow_write_back_overwrites_acknowledged_write` and
+`mount/late_write_back_overwrites_acknowledged_write`.
+
+**Cost.** One more round trip before a write-back of few runs, and one background query after a page read or write-back of a file that is open for reading and writing.
+A writer waits for the whole write-back. After a lost lease, a defragmentation or another mapping's joined write-back can give a needless `EIO`.
+
+**Open.** Without a limit (after `remount` or a migration, or within one round trip of the page's read or write-back), a later write of the original value is replaced.

@@ -1,0 +1,11 @@
+# WRONG605: a killed agent leaves stale pages
+
+**Found by** a model tester. After `SIGKILL` of `fairfs mount-agent`, a mapping and `sendfile` returned old data.
+
+**Cause.** The mount ended and closed its session, and left the drop of its pages to the agent's shutdown, which never ran.
+
+**Fix.** The mount starts another agent for the shutdown, and waits for it before it closes the session. The daemon cannot make those calls itself, because they can block unkillably.
+
+**Test.** `mount/killed_agent_leaves_stale_pages`. The fix costs nothing.
+
+**Open.** The pages stay if both processes are killed at once, or after `umount --force`, which aborts the connection first.
