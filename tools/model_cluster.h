@@ -104,6 +104,7 @@ class ModelCluster {
                            .metadata_addresses = {kMetadataAddress},
                            .disk = options_.disk};
       options.paces_writes = options_.migration && options_.migration->is_automatic;
+      if (shard != 0) options.map_source = fmt::format("{}:1", host);
       Transport& transport = *server.transports.emplace_back(network_.CreateTransport(executor_, host));
       if (options_.migration && shard == 0) {
         workers_.push_back(MigrationWorker::Create(*server.executor, transport,

@@ -108,8 +108,12 @@ void ClusterMapCache::Poll(GroupId group, Duration min_interval) {
   if (executor_.GetTime() - member_poll_time_ < min_interval) return;
   member_poll_time_ = executor_.GetTime();
   for (const GroupMember& member : info->members) {
-    RequestUpdate(&map_.disks[member.disk.value].address, kPollTimeout,
-                  [this](const Result<void>&, bool) { PollLeader(kLeaderPollInterval); });
+    const Address& address = map_.disks[member.disk.value].address;
+    if (!polled_members_.insert(address).second) continue;
+    RequestUpdate(&address, kPollTimeout, [this, address](const Result<void>&, bool) {
+      polled_members_.erase(address);
+      PollLeader(kLeaderPollInterval);
+    });
   }
 }
 

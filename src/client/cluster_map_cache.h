@@ -61,6 +61,7 @@ class ClusterMapCache {
   ClusterMap map_;
   std::optional<MapSelection> selection_ = MapSelection();
   absl::flat_hash_set<uint32_t> selected_pages_;
+  absl::flat_hash_set<Address> polled_members_;  // Those that have not answered yet.
   Task on_change_;
   std::array<bool, 2> is_lane_connected_{};
   std::vector<Callback<void>> refresh_waiters_;  // For the next request.

@@ -35,6 +35,15 @@ tl::unexpected<Error> MakeChunkListingError() {
   return MakeError(ErrorCode::kUnavailable, "the disks' chunks have not been listed since the restore");
 }
 
+// Returns whether shards and clients need to know that `previous` has become `current`.
+bool IsChangeVisible(DiskInfo previous, const DiskInfo& current) {
+  if (previous.HasRecordedSpace() != current.HasRecordedSpace()) return true;
+  previous.modified_version = current.modified_version;
+  previous.sequence_floor = current.sequence_floor;
+  previous.recorded_free_bytes = current.recorded_free_bytes;
+  return Encode(previous) != Encode(current);
+}
+
 template <typename Entry>
 void CollectWrites(const WriteSet& writes, Table table, std::vector<Entry>& entries, uint64_t& version) {
   ForEachWrite<Entry>(writes, table, [&](std::string_view, std::optional<Entry> entry) {
@@ -84,6 +93,12 @@ void ClusterState::HandleCommit(const WriteSet& writes) {
   CollectWrites(writes, Table::kGroup, update.groups, update.version);
   CollectWrites(writes, Table::kPool, update.pools, update.version);
   CollectCodeTableWrites(writes, update);
+  // The log sequences of all written disks are recorded at once, which nobody else should have to fetch.
+  for (DiskInfo& disk : update.disks) {
+    const DiskInfo* previous = committed_map_.FindDisk(disk.id);
+    if (previous != nullptr && !IsChangeVisible(*previous, disk))
+      disk.modified_version = previous->modified_version;
+  }
   committed_map_.ApplyUpdate(update);
 }
 

@@ -124,9 +124,15 @@ Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, L
 HeartbeatReply Leader::HandleHeartbeat(const HeartbeatRequest& request) {
   storage_contact_.HandleHeartbeat(request, cluster_.ReadClock());
   cluster_.HandleHeartbeat(request);
-  HeartbeatReply reply{.suspensions = leases_.holders().GetSuspensions(request.suspension_version),
+  HeartbeatReply reply{.announcement = {map().version, jobs_.GetVersion(), map().GetIdentity()},
+                       .suspensions = leases_.holders().GetSuspensions(request.suspension_version),
                        .leader_clock = cluster_.ReadClock()};
   reply.fenced_writers = leases_.fences().HandleHeartbeat(request, reply.leader_clock);
+  return reply;
+}
+
+FetchMapReply Leader::FetchMap(const FetchMapRequest& request) {
+  FetchMapReply reply{map_updates().GetPage(request.known_version, request.cursor)};
   if (jobs_.GetVersion() > request.job_table_version) reply.job_table = jobs_.GetTable();
   return reply;
 }

@@ -34,7 +34,8 @@ class Leader {
   void HandleClientRequest(const Peer& peer, Message message, Callback<Message> done);
 
   // These answer from committed state in memory, without queuing.
-  HeartbeatReply HandleHeartbeat(const HeartbeatRequest& request);  // Leaves `map_update` empty.
+  HeartbeatReply HandleHeartbeat(const HeartbeatRequest& request);
+  FetchMapReply FetchMap(const FetchMapRequest& request);
   size_t CountStorageServers() const { return cluster_.CountStorageServers(); }
   bool IsAwaitingAttachment() const { return cluster_.is_awaiting_attachment(); }
   WallTime GetReportTime() { return report_clock_.GetTime(); }

@@ -191,6 +191,33 @@ TEST_F(LogReplicaTest, EmptyServerIsCurrentOnlyOnceItsCopyIsDurable) {
   EXPECT_OK(client.Stat("f"));
 }
 
+TEST_F(LogReplicaTest, CopyOfTheStoreRepeatsOnlyALostPage) {
+  ASSERT_OK(client.MakeFile("f"));
+  for (int index = 0; index < 200; ++index) {
+    const std::string name = std::to_string(index);
+    ASSERT_OK(client.MakeFile(name));
+    ASSERT_OK(client.Call(SetExtendedAttributeRequest{
+        .path = {.path = name}, .name = "user.a", .value = std::string(16 * kKiB, 'v')}));
+  }
+  const Address source = cluster.addresses[cluster.WaitForLeader()];
+  int reply_count = 0;
+  cluster.network.SetDeliveryPolicy([&](const Envelope& envelope) {
+    return Delivery{.is_dropped = envelope.type == ReadSnapshotRequest::kType && envelope.is_reply &&
+                                  ++reply_count == 2};
+  });
+  size_t byte_count = 0;
+  const auto consume = [&](const AppliedPosition&, const std::string& changes, Callback<void> next) {
+    byte_count += changes.size();
+    next({});
+  };
+  EXPECT_OK(WaitForResult<AppliedPosition>(cluster.executor, [&](auto done) {
+    DownloadSnapshot(client.transport(), source, consume, std::move(done));
+  }));
+  EXPECT_GT(byte_count, 200 * (16 * kKiB));
+  EXPECT_LT(byte_count, 4 * kMiB);
+  cluster.network.SetDeliveryPolicy(nullptr);
+}
+
 TEST_F(LogReplicaTest, FollowerWithoutTheLogDoesNotBlockTrimming) {
   ASSERT_OK(client.MakeFile("f"));
   const size_t follower = (cluster.WaitForLeader() + 1) % 3;

@@ -6,6 +6,7 @@ namespace fairfs {
 namespace {
 
 constexpr size_t kMaxByteCount = 40 * kMiB;
+constexpr size_t kMaxPageCount = 64;
 
 }  // namespace
 
@@ -24,6 +25,14 @@ const std::string& MapUpdateCache::EncodeChangesSince(uint64_t known_version,
       selection ? SelectChanges(map_, known_version, *selection) : map_.GetChangesSince(known_version));
   byte_count_ += encoding.size();
   return encoding;
+}
+
+const MapPage& MapUpdateCache::GetPage(uint64_t known_version, MapCursor cursor) {
+  if (std::exchange(page_version_, map_.version) != map_.version || pages_.size() > kMaxPageCount)
+    pages_.clear();
+  const auto [entry, is_new] = pages_.try_emplace({known_version, cursor});
+  if (is_new) entry->second = SelectMapPage(map_, known_version, cursor);
+  return entry->second;
 }
 
 }  // namespace fairfs

@@ -1,8 +1,9 @@
-// Recent results of ClusterMap::GetChangesSince, encoded.
+// Recent answers to requests for the changes of the cluster map.
 #pragma once
 
 #include <map>
 
+#include "protocol/map_page.h"
 #include "protocol/map_selection.h"
 
 namespace fairfs {
@@ -16,6 +17,7 @@ class MapUpdateCache {
 
   const std::string& EncodeChangesSince(uint64_t known_version,
                                         const std::optional<MapSelection>& selection = std::nullopt);
+  const MapPage& GetPage(uint64_t known_version, MapCursor cursor);
 
  private:
   const ClusterMap& map_;
@@ -24,6 +26,8 @@ class MapUpdateCache {
   std::map<std::pair<uint64_t, bool>, std::string> encodings_;
   std::string uncached_encoding_;
   size_t byte_count_ = 0;
+  uint64_t page_version_ = 0;  // Of `map_`, when `pages_` was filled.
+  std::map<std::pair<uint64_t, MapCursor>, MapPage> pages_;
 };
 
 }  // namespace fairfs

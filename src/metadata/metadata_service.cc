@@ -9,27 +9,10 @@
 namespace fairfs {
 namespace {
 
-// A thousand shards that all got a large change of the map at once would time out and ask for it again, for
-// ever. See journal/metadata-scale.md.
-constexpr size_t kMinPacedUpdateBytes = 64 * kKiB;
-constexpr double kUpdateBytesPerSecond = 512 * kMiB;
-constexpr Duration kMaxUpdateBurst = 30ms;
-
 std::vector<Address> ListPeers(const MetadataOptions& options) {
   std::vector<Address> peers = options.addresses;
   std::erase(peers, options.addresses.at(options.index));
   return peers;
-}
-
-// Returns the encoding of `reply` with `encoded_update` in place of its first field.
-std::string EncodeWithMapUpdate(const HeartbeatReply& reply, std::string_view encoded_update) {
-  static_assert(std::is_same_v<boost::pfr::tuple_element_t<0, HeartbeatReply>, ClusterMapUpdate>);
-  const std::string fields = Encode(reply);
-  std::string body;
-  body.reserve(encoded_update.size() + fields.size());
-  AppendEncoded(static_cast<uint32_t>(encoded_update.size()), body);
-  body.append(encoded_update).append(fields, sizeof(uint32_t) + Encode(reply.map_update).size());
-  return body;
 }
 
 }  // namespace
@@ -68,7 +51,6 @@ Result<void> MetadataService::Start() {
 
 void MetadataService::HandleRequest(const Peer& peer, Message message, Callback<Message> done) {
   if (message.type == GetClusterMapRequest::kType) return done(ServeClusterMap(message));
-  if (message.type == HeartbeatRequest::kType) return done(ServeHeartbeat(peer, message));
   if (!Leader::IsClientRequest(message.type))
     return dispatcher_.Dispatch(peer, std::move(message), std::move(done));
   if (!leader_) return done(MakeNotLeaderError());
@@ -93,37 +75,18 @@ Result<Message> MetadataService::ServeClusterMap(const Message& message) {
                  leader_->map_updates().EncodeChangesSince(request->known_version, request->selection)};
 }
 
-// Every shard gets each change of the map, so this too avoids the dispatcher's encoding.
-Result<Message> MetadataService::ServeHeartbeat(const Peer& peer, const Message& message) {
-  if (!peer.is_server)
-    return MakeError(ErrorCode::kNotPermitted, "message type {} requires the cluster key", message.type);
-  const Result<HeartbeatRequest> request = DecodeMessage<HeartbeatRequest>(message.body);
-  if (!request) return ForwardError(request);
-  isolation_detector_.RecordHeartbeat(request->server, executor_.GetTime());
-  reporter_.RecordHeartbeat(*request);
-  for (const DiskReport& report : request->disks) RecordDiskIdentity(report.file_system);
+Result<HeartbeatReply> MetadataService::HandleHeartbeat(const HeartbeatRequest& request) {
+  isolation_detector_.RecordHeartbeat(request.server, executor_.GetTime());
+  reporter_.RecordHeartbeat(request);
+  for (const DiskReport& report : request.disks) RecordDiskIdentity(report.file_system);
   if (!leader_ || is_superseded_) return MakeNotLeaderError();
-  HeartbeatReply reply = leader_->HandleHeartbeat(*request);
+  HeartbeatReply reply = leader_->HandleHeartbeat(request);
   // Without a lease there may be another leader, which the sender must look for.
   if (!IsLeader()) return MakeNotLeaderError();
   reply.metadata_addresses = options_.addresses;
   // While all metadata servers read the log, two witnesses remain after any one rollback.
   if (!poller_.AreAllWitnessing()) reply.log_mark = replica_.GetStatus().witnessed;
-  const std::string& update = leader_->map_updates().EncodeChangesSince(request->map_version);
-  if (ReserveUpdateBandwidth(update.size())) return Message{message.type, EncodeWithMapUpdate(reply, update)};
-  // A shard takes any reply for proof that it has a map of this file system.
-  if (request->map_version == 0 || request->map_version < leader_->map().GetIdentity().restore_stamp)
-    return MakeError(ErrorCode::kUnavailable, "other shards are loading the map of {} bytes", update.size());
-  return Message{message.type, Encode(reply)};
-}
-
-bool MetadataService::ReserveUpdateBandwidth(size_t byte_count) {
-  if (byte_count < kMinPacedUpdateBytes) return true;
-  const TimePoint now = executor_.GetTime();
-  if (now < update_pause_end_time_) return false;
-  update_pause_end_time_ = std::max(update_pause_end_time_, now - kMaxUpdateBurst) +
-                           ConvertFromSeconds(static_cast<double>(byte_count) / kUpdateBytesPerSecond);
-  return true;
+  return reply;
 }
 
 ReplicaStatus MetadataService::GetStatus() const {
@@ -169,6 +132,15 @@ tl::unexpected<Error> MetadataService::MakeNotLeaderError() const {
 void MetadataService::RegisterHandlers() {
   relay_.RegisterHandlers(dispatcher_);
   reporter_.RegisterHandlers(dispatcher_);
+  dispatcher_.Register<HeartbeatRequest>(
+      [this](const Peer&, const HeartbeatRequest& request, Callback<HeartbeatReply> done) {
+        done(HandleHeartbeat(request));
+      });
+  dispatcher_.Register<FetchMapRequest>(
+      [this](const Peer&, const FetchMapRequest& request, Callback<FetchMapReply> done) {
+        if (!IsLeader() || is_superseded_) return done(MakeNotLeaderError());
+        done(leader_->FetchMap(request));
+      });
   dispatcher_.Register<PollLeasesRequest>([this](const Peer& peer, const PollLeasesRequest& request,
                                                  Callback<PollLeasesReply> done) {
     if (!leader_) return done(MakeNotLeaderError());

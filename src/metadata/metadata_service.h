@@ -37,9 +37,7 @@ class MetadataService final : private LogReplica::Observer {
 
   void RegisterHandlers();
   Result<Message> ServeClusterMap(const Message& message);
-  Result<Message> ServeHeartbeat(const Peer& peer, const Message& message);
-  // Returns false if a map update of `byte_count` bytes must wait for a later heartbeat.
-  bool ReserveUpdateBandwidth(size_t byte_count);
+  Result<HeartbeatReply> HandleHeartbeat(const HeartbeatRequest& request);
   void HandleRequest(const Peer& peer, Message message, Callback<Message> done);
   void RecordDiskIdentity(const FileSystemIdentity& identity);
   void CompareWithDisks();
@@ -55,7 +53,6 @@ class MetadataService final : private LogReplica::Observer {
   LogTrimmer trimmer_;
   ConsensusReporter reporter_;
   SnapshotSource snapshot_source_;
-  TimePoint update_pause_end_time_ = TimePoint::min();
   RequestRelay relay_;
   IsolationDetector isolation_detector_;
   std::map<uint64_t, uint64_t> disk_restore_stamps_;  // The highest that a disk has reported, by file system.

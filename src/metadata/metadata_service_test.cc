@@ -385,30 +385,5 @@ TEST_F(MetadataServiceTest, TimeoutOfAnEarlierCallKeepsALeaderThatHasAnsweredSin
   EXPECT_OK(fetch_map());
 }
 
-TEST(MapUpdatePacingTest, LargeUpdateReachesAllShardsInTurnAndDelaysNoHeartbeat) {
-  TestCluster cluster(/*server_count=*/1);
-  const auto transport = cluster.network.CreateTransport(cluster.executor, "large");
-  const FakeStorage storage(cluster.executor, *transport, "large:1", cluster.addresses,
-                            {.server_count = 64, .disks_per_server = 24});
-  cluster.executor.RunFor(500ms);
-  std::vector<uint64_t> versions(400, 1);
-  const auto send_heartbeats = [&] {
-    for (uint64_t& version : versions) {
-      SendRequest(*transport, cluster.addresses.front(), HeartbeatRequest{.map_version = version}, 100ms,
-                  [&version](const Result<HeartbeatReply>& reply) {
-                    ASSERT_OK(reply);
-                    version = std::max(version, reply->map_update.version);
-                  });
-    }
-    cluster.executor.RunFor(kHeartbeatInterval);
-    return std::ranges::count(versions, 1);
-  };
-  const int64_t waiting_count = send_heartbeats();
-  EXPECT_GT(waiting_count, 0);
-  EXPECT_LT(waiting_count, 400);
-  for (int round = 0; round < 15; ++round) send_heartbeats();
-  EXPECT_EQ(send_heartbeats(), 0);
-}
-
 }  // namespace
 }  // namespace fairfs

@@ -7,7 +7,21 @@ constexpr size_t kMaxSnapshotCount = 8;
 constexpr size_t kPageSize = kMiB;
 constexpr Duration kSnapshotIdleTimeout = 30s;
 constexpr Duration kPageTimeout = 3s;
+constexpr int kMaxPageAttemptCount = 4;
 constexpr Duration kExportTimeout = 10s;  // The source flushes its store first.
+
+// Repeats a request that fails, unless the transfer has no progress to lose.
+template <typename Request>
+void RequestWithRetries(Transport& transport, const Address& source, const Request& request,
+                        ReplyCallback<Request> done, int attempt_count = 1) {
+  SendRequest(transport, source, Lane::kData, request, Buffer(), kPageTimeout,
+              [&transport, source, request, attempt_count,
+               done = std::move(done)](Result<WithPayload<typename Request::Reply>> reply) mutable {
+                if (reply || request.snapshot_id == 0 || attempt_count == kMaxPageAttemptCount)
+                  return done(std::move(reply));
+                RequestWithRetries(transport, source, request, std::move(done), attempt_count + 1);
+              });
+}
 
 class SnapshotDownload : public std::enable_shared_from_this<SnapshotDownload> {
  public:
@@ -19,11 +33,11 @@ class SnapshotDownload : public std::enable_shared_from_this<SnapshotDownload> {
         done_(std::move(done)) {}
 
   void RequestPage() {
-    SendRequest(transport_, source_, Lane::kData, request_, Buffer(), kPageTimeout,
-                [self = shared_from_this()](Result<WithPayload<SnapshotPage>> page) {
-                  if (!page) return self->done_(ForwardError(page));
-                  self->HandlePage(page->body);
-                });
+    RequestWithRetries(transport_, source_, request_,
+                       [self = shared_from_this()](Result<WithPayload<SnapshotPage>> page) {
+                         if (!page) return self->done_(ForwardError(page));
+                         self->HandlePage(page->body);
+                       });
   }
 
  private:
@@ -104,10 +118,11 @@ class FileDownload : public std::enable_shared_from_this<FileDownload> {
                                    self->done_(value ? self->CheckPosition(*value) : ForwardError(value));
                                  });
     }
-    SendRequest(transport_, source_, Lane::kData, request_, Buffer(), kPageTimeout,
-                [self = shared_from_this()](Result<WithPayload<StoreFilePiece>> piece) {
-                  piece ? self->StorePiece(std::move(piece->body.data)) : self->done_(ForwardError(piece));
-                });
+    RequestWithRetries(transport_, source_, request_,
+                       [self = shared_from_this()](Result<WithPayload<StoreFilePiece>> piece) {
+                         piece ? self->StorePiece(std::move(piece->body.data))
+                               : self->done_(ForwardError(piece));
+                       });
   }
 
   void StorePiece(std::string data) {

@@ -98,8 +98,25 @@ class FakeStorage {
                    max_heartbeat_time = std::max(max_heartbeat_time, executor.GetTime() - send_time);
                    if (!reply) return;
                    leader_clock_ = reply->leader_clock;
-                   map.ApplyUpdate(reply->map_update);
+                   if (reply->announcement.map_version > map.version ||
+                       reply->announcement.job_table_version > job_table.version)
+                     FetchMap();
+                 });
+  }
+
+  void FetchMap() {
+    if (std::exchange(is_fetching_, true)) return;
+    leader_.Send(FetchMapRequest{map.version, pages_.cursor(), job_table.version}, 1s,
+                 [this](Result<FetchMapReply> reply) {
+                   is_fetching_ = false;
+                   if (!reply) {
+                     pages_ = {};
+                     return;
+                   }
                    job_table = reply->job_table.value_or(job_table);
+                   const std::optional<ClusterMapUpdate> update = pages_.AddPage(std::move(reply->page));
+                   if (!update) return FetchMap();
+                   map.ApplyUpdate(*update);
                  });
   }
 
@@ -107,6 +124,8 @@ class FakeStorage {
   const Shape shape_;
   uint64_t report_count_ = 0;
   ClockReading leader_clock_;
+  MapPageAssembler pages_;
+  bool is_fetching_ = false;
   Dispatcher dispatcher_;
   Address address_;
 };

@@ -46,6 +46,8 @@ struct DiskInfo {
   std::optional<WallTime> maintenance_end_time;
 
   bool IsPlaceable() const { return is_up && mode == DiskMode::kActive; }
+  // Outside the leader, `sequence_floor` and `recorded_free_bytes` can be of any age, but this is current.
+  bool HasRecordedSpace() const { return recorded_free_bytes > capacity_bytes / 100; }
 };
 
 // A named set of disks. The members of a replica group or a code set are in one pool.

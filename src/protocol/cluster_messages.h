@@ -1,6 +1,7 @@
 // Messages about membership, which the metadata leader serves. Types 400 to 449.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -9,6 +10,7 @@
 #include "protocol/clock_reading.h"
 #include "protocol/cluster_map.h"
 #include "protocol/consensus_messages.h"
+#include "protocol/map_page.h"
 #include "protocol/map_selection.h"
 #include "protocol/object.h"
 #include "protocol/scheduling_messages.h"
@@ -93,11 +95,27 @@ struct FencedWriter {
   auto operator<=>(const FencedWriter&) const = default;
 };
 
-struct HeartbeatReply {
-  static constexpr size_t kRequiredFieldCount = 3;
+// The timeout of heartbeats and lease requests. A late reply still proves that its sender is reachable.
+inline constexpr Duration kLateReplyTimeout = 6s;
 
-  ClusterMapUpdate map_update;
-  std::optional<JobTable> job_table;  // Present if newer than `job_table_version`.
+// Returns how much longer than usual a working connection can be silent while its round trip takes `latency`.
+// A full queue also drops packets, and TCP delivers nothing until it has sent them again.
+constexpr Duration ComputeLatencyAllowance(Duration latency) {
+  return 4 * std::clamp<Duration>(latency, Duration::zero(), kLateReplyTimeout / 2);
+}
+
+// What the leader has.
+struct MapAnnouncement {
+  uint64_t map_version = 0;
+  uint64_t job_table_version = 0;
+  FileSystemIdentity file_system;
+};
+
+// Its size does not depend on that of the cluster.
+struct HeartbeatReply {
+  static constexpr size_t kRequiredFieldCount = 2;
+
+  MapAnnouncement announcement;
   SuspensionList suspensions;
   std::vector<Address> metadata_addresses;  // See LeaderClient.
   LogMark log_mark;           // For the disks to store. Empty while all metadata servers read the log.
@@ -124,6 +142,27 @@ struct HeartbeatRequest {
   // That of a reply with fenced writers. The shard has answered all writes that it accepted before that
   // reply.
   ClockReading fence_clock;
+  Duration latency{};  // Of the last heartbeat that the leader has answered.
+};
+
+struct FetchMapReply {
+  static constexpr size_t kRequiredFieldCount = 2;
+
+  MapPage page;
+  std::optional<JobTable> job_table;  // Present if newer than `job_table_version`.
+};
+
+// Served by the leader and by storage shards. See MapFetcher.
+struct FetchMapRequest {
+  static constexpr size_t kRequiredFieldCount = 4;
+  static constexpr MessageType kType = 403;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = FetchMapReply;
+
+  uint64_t known_version = 0;
+  MapCursor cursor;
+  uint64_t job_table_version = 0;
+  MapAnnouncement expected;  // A shard that has lower versions asks the leader before it answers.
 };
 
 // Answered once `disk` has flushed `mark`. See metadata/disk_witness.h.

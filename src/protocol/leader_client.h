@@ -37,13 +37,15 @@ class LeaderClient {
 
   // Includes those that it has learned.
   const std::vector<Address>& addresses() const { return addresses_; }
+  void AddAddresses(const std::vector<Address>& addresses);
+  // `address` has just answered, as the leader, a request that did not pass this object.
+  void SetLeader(const Address& address) { leader_index_ = FindOrAddAddress(address); }
 
  private:
   void SendMessage(Message request, Access access, Duration timeout, Callback<Message> done);
   void SendThroughRelay(size_t relay_index, Message request, Duration timeout, Callback<Message> done);
   void HandleFailure(size_t index, const Error& error);
   void PingLeader();
-  void AddAddresses(const std::vector<Address>& addresses);
   size_t FindOrAddAddress(const Address& address);
 
   Transport& transport_;

@@ -11,7 +11,7 @@ namespace fairfs {
 namespace {
 
 // Longer than a lease grant, so a failover does not wait for the lease as well. Heartbeats never queue
-// behind disk work, so an overload does not delay them.
+// behind disk work, and a queue in the network extends this by Observation::latency_allowance.
 constexpr Duration kFailureTimeout = 1400ms;
 // Applies if a peer's requests to the disk are refused too. An overloaded server is late but refuses nothing.
 constexpr Duration kRefusedFailureTimeout = 2 * kHeartbeatInterval + 50ms;
@@ -54,6 +54,7 @@ void DiskMonitor::HandleHeartbeat(const ClusterMap& map, const HeartbeatRequest&
       if (clock_ - observation.report_time >= kFailureTimeout) observation.return_time = clock_;
       observation.report = report;
       observation.report_time = clock_;
+      observation.latency_allowance = ComputeLatencyAllowance(heartbeat.latency);
       RecordRefusals(map, report);
     } else if (report.replaced_incarnation == incarnation && report.failure.empty() &&
                (CheckDiskIdentity(map, report.uuid, report.file_system, !report.stored_groups.empty()) ||
@@ -89,6 +90,7 @@ void DiskMonitor::ExpireReport(const DiskInfo& disk) {
   Observation& observation = observations_[disk.uuid];
   observation.report.incarnation = disk.incarnation;
   observation.report_time = clock_ - kFailureTimeout;
+  observation.latency_allowance = {};
 }
 
 void DiskMonitor::SuspendUnreachableDisks(const ClusterMap& map) {
@@ -112,8 +114,10 @@ void DiskMonitor::SuspendUnreachableDisks(const ClusterMap& map) {
       unreachable[disk.id].insert(peer.disk);
       unreachable[peer.disk].insert(disk.id);
       silent_links.emplace(disk.id, peer.disk);
-      if (peer.silence >= (std::ranges::any_of(reverse, is_mutual) ? kBrokenSilence : 2 * kBrokenSilence))
-        broken_links.emplace_back(disk.id, peer.disk);
+      const Duration timeout =
+          (std::ranges::any_of(reverse, is_mutual) ? kBrokenSilence : 2 * kBrokenSilence) +
+          FindObservation(disk)->latency_allowance + FindObservation(*other)->latency_allowance;
+      if (peer.silence >= timeout) broken_links.emplace_back(disk.id, peer.disk);
     }
   }
   // Suspending the only synced member of a group would not let that group continue.
@@ -164,7 +168,8 @@ bool DiskMonitor::IsUp(const DiskInfo& disk) const {
   const Observation* observation = FindObservation(disk);
   if (observation == nullptr) return disk.is_up && clock_ < kLeaderDiscoveryTime;
   const Duration timeout =
-      observation->refusal_time > observation->report_time ? kRefusedFailureTimeout : kFailureTimeout;
+      (observation->refusal_time > observation->report_time ? kRefusedFailureTimeout : kFailureTimeout) +
+      observation->latency_allowance;
   return observation->report.failure.empty() && clock_ - observation->report_time < timeout &&
          clock_ >= observation->suspension_end;
 }

@@ -64,7 +64,8 @@ class DiskMonitor {
   struct Observation {
     DiskReport report;
     Duration report_time{};
-    Duration return_time{};  // When the reports began, or resumed after a failure.
+    Duration latency_allowance{};  // Extends the timeouts while the disk's link has a long queue.
+    Duration return_time{};        // When the reports began, or resumed after a failure.
     Duration registration_time{};
     Duration damage_time{};
     Duration suspension_end{};

@@ -24,7 +24,6 @@ constexpr Duration kMaxRefusalTime = 1s;
 constexpr size_t kMaxJobCount = 4096;
 constexpr size_t kMaxSpillingJobCount = 256;  // Each heartbeat lists them.
 constexpr size_t kMaxRefusalCount = 4096;     // For each job.
-constexpr uint64_t kCapacityPerMinFreeByte = 100;
 
 }  // namespace
 
@@ -34,10 +33,7 @@ bool CanSpill(const ClusterMap& map, PoolId pool) {
   if (IsFlashPool(map, capacity_pool)) return false;
   const std::string* first_domain = nullptr;
   return std::ranges::any_of(map.disks, [&](const DiskInfo& disk) {
-    if (disk.pool != capacity_pool || !disk.IsPlaceable() ||
-        disk.recorded_free_bytes <= disk.capacity_bytes / kCapacityPerMinFreeByte) {
-      return false;
-    }
+    if (disk.pool != capacity_pool || !disk.IsPlaceable() || !disk.HasRecordedSpace()) return false;
     if (first_domain == nullptr) first_domain = &disk.failure_domain;
     return *first_domain != disk.failure_domain;
   });

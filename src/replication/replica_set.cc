@@ -138,8 +138,10 @@ void ReplicaSet::RenewLeases(bool is_periodic) {
     const Buffer padding = disk_.padding_end_times.contains(peer)
                                ? Buffer::CopyFrom(std::string(kLeasePaddingSize, '\0'))
                                : Buffer();
-    SendRequest(disk_.transport, disk_.map.disks[peer.value].address, Lane::kControl,
-                LeaseRequest{peer, disk_.disk, std::move(entries)}, padding, kReplicaLeaseDuration,
+    const Address& address = disk_.map.disks[peer.value].address;
+    disk_.transport.ReconnectIfSilent(address, Lane::kControl, kReplicaLeaseDuration);
+    SendRequest(disk_.transport, address, Lane::kControl, LeaseRequest{peer, disk_.disk, std::move(entries)},
+                padding, kLateReplyTimeout,
                 [this, grantor = peer, send_time](Result<WithPayload<LeaseReply>> reply) {
                   refusing_peers_.erase(grantor);
                   if (reply) return HandleLeaseReply(grantor, send_time, reply->body);
@@ -151,6 +153,7 @@ void ReplicaSet::RenewLeases(bool is_periodic) {
 
 void ReplicaSet::HandleLeaseReply(DiskId peer, TimePoint send_time, const LeaseReply& reply) {
   unanswered_renewal_counts_.erase(peer);
+  if (disk_.executor.GetTime() - send_time >= kReplicaLeaseDuration) return;
   for (const GroupEpoch& granted : reply.granted) {
     leases_.RecordLease(granted, peer, send_time);
     if (const auto replica = FindReplica(granted.group, granted.epoch))

@@ -62,6 +62,11 @@ class FrameDecoder {
   // their position are not copied. An empty `payload` withdraws the offer.
   void OfferPayload(Buffer payload) { offered_payload_ = std::move(payload); }
 
+  // Whether the stream is inside a frame that has no payload.
+  bool IsInsideBody() const {
+    return header_position_ == kFrameHeaderSize && frame_.message.payload.size() == 0;
+  }
+
   // Returns the memory that the incomplete frame holds.
   size_t GetBufferedBytes() const;
 

@@ -14,12 +14,14 @@ constexpr Duration kReplyPollTime = 400us;
 
 OutgoingConnection::OutgoingConnection(Reactor& reactor, const TransportOptions& options,
                                        AddressResolver& resolver, Address address,
-                                       DescriptorReclaimer reclaim_descriptors, Task on_closed)
+                                       DescriptorReclaimer reclaim_descriptors, Task on_closed,
+                                       absl::AnyInvocable<bool()> try_reuse)
     : Connection(reactor, options, /*is_client=*/true),
       resolver_(resolver),
       address_(std::move(address)),
       reclaim_descriptors_(std::move(reclaim_descriptors)),
-      on_closed_(std::move(on_closed)) {}
+      on_closed_(std::move(on_closed)),
+      try_reuse_(std::move(try_reuse)) {}
 
 OutgoingConnection::~OutgoingConnection() {
   for (const auto& [call_id, call] : calls_) reactor().CancelTimer(call.timer);
@@ -91,7 +93,7 @@ void OutgoingConnection::Call(Message request, Duration timeout, Callback<Messag
   const TimePoint now = reactor().GetTime();
   const TimerId timer = reactor().ScheduleAt(now + std::min(timeout, TimePoint::max() - now),
                                              [this, call_id] { HandleTimeout(call_id); });
-  calls_.emplace_hint(calls_.end(), call_id, PendingCall{now, timer, std::move(done)});
+  calls_.emplace_hint(calls_.end(), call_id, PendingCall{now, timeout, timer, std::move(done)});
   if (options().polls_for_replies && reply_latency_ < kMaxPolledReplyLatency)
     reactor().PollUntil(now + kReplyPollTime);
   SendFrame({FrameKind::kRequest, call_id, std::move(request)});
@@ -107,18 +109,55 @@ void OutgoingConnection::HandleFrame(Frame frame) {
   reactor().CancelTimer(node.mapped().timer);
   reply_latency_ = receive_time() - node.mapped().start_time;
   WithdrawFrame(frame.call_id);
+  ReuseIfReceiving();
   CloseIfDrained();
   if (frame.kind == FrameKind::kReply) return node.mapped().done(std::move(frame.message));
   node.mapped().done(tl::unexpected(DecodeErrorFrame(std::move(frame))));
 }
 
+void OutgoingConnection::HandleProgress() {
+  ReuseIfReceiving();
+  if (overdue_call_ids_.empty() || decoder().IsInsideBody()) return;
+  for (const uint64_t call_id : std::exchange(overdue_call_ids_, {})) {
+    if (calls_.contains(call_id)) ExpireCall(call_id);
+  }
+}
+
+void OutgoingConnection::ReuseIfReceiving() {
+  if (is_retired_ && receive_time() > retirement_time_ && try_reuse_()) is_retired_ = false;
+}
+
+void OutgoingConnection::Retire() {
+  is_retired_ = true;
+  retirement_time_ = reactor().GetTime();
+  CloseIfDrained();
+}
+
+void OutgoingConnection::RetireIfSilent(Duration duration) {
+  if (calls_.empty() || is_retired_ ||
+      reactor().GetTime() - std::max(calls_.begin()->second.start_time, receive_time()) < duration) {
+    return;
+  }
+  ReportFailedAddress();
+  Retire();
+}
+
 void OutgoingConnection::HandleTimeout(uint64_t call_id) {
+  PendingCall& call = calls_.at(call_id);
+  const TimePoint end_time = receive_time() + call.timeout;
+  if (!decoder().IsInsideBody() || end_time <= reactor().GetTime()) return ExpireCall(call_id);
+  overdue_call_ids_.insert(call_id);
+  call.timer = reactor().ScheduleAt(end_time, [this, call_id] { HandleTimeout(call_id); });
+}
+
+void OutgoingConnection::ExpireCall(uint64_t call_id) {
   const auto self = shared_from_this();
   PendingCall call = std::move(calls_.extract(call_id).mapped());
+  reactor().CancelTimer(call.timer);
   const ErrorCode code = WithdrawFrame(call_id) ? ErrorCode::kUnavailable : ErrorCode::kOutcomeUnknown;
   if (receive_time() < call.start_time) {
-    is_retired_ = true;
     ReportFailedAddress();
+    Retire();
   }
   CloseIfDrained();
   call.done(MakeError(code, "no reply from {} within {:.3f} s", address_,

@@ -35,6 +35,12 @@ class TcpTransport final : public Transport, private ConnectionOwner {
 
   void Connect(const Address& address, Lane lane) override { GetConnection(address, lane); }
 
+  void ReconnectIfSilent(const Address& address, Lane lane, Duration duration) override {
+    const auto& routes = routes_[static_cast<size_t>(lane)];
+    const auto route = routes.find(address);
+    if (route != routes.end() && route->second != nullptr) route->second->RetireIfSilent(duration);
+  }
+
   void DetachPayloads() override {
     for (const auto& connection : outgoing_) connection->DetachPayloads();
   }
@@ -77,14 +83,25 @@ class TcpTransport final : public Transport, private ConnectionOwner {
     const auto entry = outgoing_.emplace(outgoing_.end());
     const auto reclaim = [this](const Error& shortage) { return ReclaimDescriptors(shortage); };
     *entry = std::make_shared<OutgoingConnection>(
-        reactor_, options_, resolver_, address, reclaim, [this, entry, address, lane] {
+        reactor_, options_, resolver_, address, reclaim,
+        [this, entry, address, lane] {
           auto& routes = routes_[static_cast<size_t>(lane)];
           const auto route = routes.find(address);
           if (route != routes.end() && route->second == entry->get()) routes.erase(route);
           outgoing_.erase(entry);
-        });
+        },
+        [this, entry, address, lane] { return TryRestoreRoute(address, lane, **entry); });
     (*entry)->Start();
     return entry->get();
+  }
+
+  // On a link with a long queue, a successor needs several round trips before it carries a call.
+  bool TryRestoreRoute(const Address& address, Lane lane, OutgoingConnection& connection) {
+    OutgoingConnection*& route = routes_[static_cast<size_t>(lane)][address];
+    if (route != nullptr && route->IsReady()) return false;
+    OutgoingConnection* successor = std::exchange(route, &connection);
+    if (successor != nullptr && successor != &connection) successor->Retire();
+    return true;
   }
 
   // Closes the half of the idle connections that were used least recently, so that a process with fewer

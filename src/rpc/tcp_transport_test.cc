@@ -272,6 +272,60 @@ TEST_F(TcpTransportTest, SilentConnectionIsReplacedAndReleasesPayloads) {
   EXPECT_OK(Call({kEcho}));
 }
 
+TEST_F(TcpTransportTest, ReplyThatIsArrivingOutlastsTheTimeoutUntilItStops) {
+  constexpr Duration kTimeout = 1s;
+  const ListeningSocket listener = OpenListeningSocket("127.0.0.1:0").value();
+  std::vector<Result<Message>> replies;
+  for (int index = 0; index < 3; ++index) {
+    client_->Call(listener.address, Lane::kControl, {kEcho}, kTimeout,
+                  [&](Result<Message> reply) { replies.push_back(std::move(reply)); });
+  }
+  FileDescriptor socket;
+  ASSERT_TRUE(RunUntil(*loop_, [&] {
+    socket = FileDescriptor(accept4(listener.descriptor.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    return static_cast<bool>(socket);
+  }));
+  const auto encode_reply = [](uint64_t call_id) {
+    const Frame frame{FrameKind::kReply, call_id, {kEcho, std::string(100, 'x')}};
+    const EncodedFrameHeader header = EncodeFrameHeader(frame);
+    return std::string(header.data(), header.size()) + frame.message.body;
+  };
+  const auto send_bytes = [&](std::string_view bytes) {
+    ASSERT_EQ(send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL), std::ssize(bytes));
+  };
+  const std::string first_reply = encode_reply(1);
+  size_t sent_size = kFrameHeaderSize;
+  send_bytes(first_reply.substr(0, sent_size));
+  // The bytes are sent from the loop that has the timers, so a pause of this process leaves no gap.
+  while (sent_size < kFrameHeaderSize + 30) {
+    send_bytes(first_reply.substr(sent_size++, 1));
+    const TimePoint end_time = loop_->GetTime() + kTimeout / 20;
+    ASSERT_TRUE(RunUntil(*loop_, [&] { return loop_->GetTime() >= end_time; }));
+  }
+  send_bytes(first_reply.substr(sent_size) + encode_reply(2) +
+             encode_reply(3).substr(0, kFrameHeaderSize + 1));
+  ASSERT_TRUE(RunUntil(*loop_, [&] { return replies.size() == 3; }));
+  EXPECT_OK(replies[0]);
+  EXPECT_OK(replies[1]);
+  EXPECT_ERROR(replies[2], ErrorCode::kOutcomeUnknown);
+}
+
+TEST_F(TcpTransportTest, SilentConnectionIsUsedAgainIfItAnswersBeforeItsSuccessor) {
+  StartServer({.max_connection_count = 1});
+  bool has_reply = false;
+  client_->Call(address_, Lane::kData, {kHold}, 60s,
+                [&](const Result<Message>& reply) { has_reply = reply.has_value(); });
+  client_->Call(address_, Lane::kData, {kHold}, 60s, [](const Result<Message>&) {});  // Keeps it open.
+  ASSERT_TRUE(RunUntil(*loop_, [&] { return held_.size() == 2; }));
+  client_->ReconnectIfSilent(address_, Lane::kData, 60s);
+  EXPECT_OK(Call({kEcho}));
+  client_->ReconnectIfSilent(address_, Lane::kData, 0s);
+  EXPECT_FALSE(Call({kEcho}));  // The server refuses a second connection.
+  held_[0](Message{kHold});
+  ASSERT_TRUE(RunUntil(*loop_, [&] { return has_reply; }));
+  EXPECT_OK(Call({kEcho}));
+}
+
 TEST_F(TcpTransportTest, ReceivingResumesBelowRequestLimit) {
   StartServer({.max_request_count = 2});
   size_t reply_count = 0;

@@ -63,7 +63,8 @@ class Transport {
   virtual ~Transport() = default;
 
   // Invokes `done` once, never before Call returns. The error is the handler's own, kUnavailable if no
-  // byte of the request was sent, or kOutcomeUnknown after a timeout or a lost connection.
+  // byte of the request was sent, or kOutcomeUnknown after a timeout or a lost connection. While a reply
+  // without a payload is arriving, this one or one before it, `timeout` only limits the silence.
   virtual void Call(const Address& address, Lane lane, Message request, Duration timeout,
                     Callback<Message> done) = 0;
 
@@ -81,6 +82,10 @@ class Transport {
 
   // Starts to connect, so that a later call does not wait for that. A failure is ignored.
   virtual void Connect(const Address& /*address*/, Lane /*lane*/) {}
+
+  // Lets later calls try a new connection if a call has been pending for `duration` without a byte arriving.
+  // After a partition, TCP can take much longer to resume. The pending calls continue.
+  virtual void ReconnectIfSilent(const Address& /*address*/, Lane /*lane*/, Duration /*duration*/) {}
 
   // Copies every request payload that is not yet sent, so that the caller may free its memory before the
   // call completes.

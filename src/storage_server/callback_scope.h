@@ -33,6 +33,9 @@ class CallbackScope final : public Executor, public Transport {
     transport_.Call(address, lane, std::move(request), timeout, Guard(std::move(done)));
   }
   void Connect(const Address& address, Lane lane) override { transport_.Connect(address, lane); }
+  void ReconnectIfSilent(const Address& address, Lane lane, Duration duration) override {
+    transport_.ReconnectIfSilent(address, lane, duration);
+  }
   Result<Address> Listen(const Address& address, RequestHandler handler) override {
     return transport_.Listen(address, Guard(std::move(handler)));
   }

@@ -3,13 +3,6 @@
 #include <algorithm>
 
 namespace fairfs {
-namespace {
-
-constexpr Duration kLeaderTimeout = 3 * kHeartbeatInterval;
-constexpr Duration kMinRefreshInterval = 2ms;
-constexpr size_t kMaxWaitingTaskCount = 256;
-
-}  // namespace
 
 void HeartbeatSender::Start(HeartbeatRequest identity) {
   identity_ = std::move(identity);
@@ -17,35 +10,63 @@ void HeartbeatSender::Start(HeartbeatRequest identity) {
   executor_.SchedulePeriodically(kHeartbeatInterval, [this] { SendHeartbeat(); });
 }
 
-bool HeartbeatSender::CanWaitForRefresh() const { return refresh_tasks_.size() < kMaxWaitingTaskCount; }
-
-void HeartbeatSender::RunAfterRefresh(Task task) {
-  refresh_tasks_.push_back(std::move(task));
-  if (!is_refreshing_) RefreshMap();
+Duration HeartbeatSender::GetSilenceTimeout() const {
+  return 3 * kHeartbeatInterval + ComputeLatencyAllowance(contact_.receive_time - contact_.send_time);
 }
 
 void HeartbeatSender::SendHeartbeat() {
+  const TimePoint now = executor_.GetTime();
   HeartbeatRequest request = identity_;
-  request.map_version = map_.version;
-  request.job_table_version = job_table_version_;
+  request.map_version = map().version;
+  request.job_table_version = map_fetcher_.job_table().version;
   request.disks = listener_.BuildDiskReports();
   request.leader_clock = leader_clock_.reading();
   request.fence_clock = write_fence_.GetDrainedClock();
   request.suspension_version = suspensions_.version;
-  leader_.Send(request, kLeaderTimeout,
-               [this, send_time = executor_.GetTime()](Result<HeartbeatReply> reply) {
-                 if (!reply) return;
-                 RecordSuspensions(send_time, std::move(reply->suspensions));
-                 reply_time_ = executor_.GetTime();
-                 leader_clock_ = {reply->leader_clock, send_time};
-                 write_fence_.Update(std::move(reply->fenced_writers), reply->leader_clock);
-                 ApplyUpdate(reply->map_update);
-                 if (reply->log_mark.index != 0) listener_.HandleLogMark(reply->log_mark);
-                 if (reply->job_table && reply->job_table->version > job_table_version_) {
-                   job_table_version_ = reply->job_table->version;
-                   listener_.HandleJobTable(*reply->job_table);
-                 }
-               });
+  request.latency = contact_.receive_time - contact_.send_time;
+  const bool is_searching = contact_.address.empty() || now - contact_.receive_time > GetSilenceTimeout();
+  for (const Address& address : is_searching ? leader_.addresses() : std::vector{contact_.address}) {
+    if (is_searching) transport_.ReconnectIfSilent(address, Lane::kControl, GetSilenceTimeout());
+    SendRequest(
+        transport_, address, request, kLateReplyTimeout, [this, address, now](Result<HeartbeatReply> reply) {
+          reply ? HandleReply(address, now, std::move(*reply)) : HandleError(address, now, reply.error());
+        });
+  }
+}
+
+void HeartbeatSender::HandleError(const Address& address, TimePoint send_time, const Error& error) {
+  if (error.code == ErrorCode::kNotLeader && !error.message.empty()) leader_.AddAddresses({error.message});
+  if (address == contact_.address && send_time > contact_.send_time) contact_.address.clear();
+}
+
+void HeartbeatSender::HandleReply(const Address& address, TimePoint send_time, HeartbeatReply reply) {
+  // The reply of another leader is known to be later only if its request followed the last reply.
+  if (reply.leader_clock.clock_id == contact_.leader_clock.clock_id
+          ? reply.leader_clock.time < contact_.leader_clock.time
+          : send_time < contact_.receive_time) {
+    return;
+  }
+  contact_ = {address, reply.leader_clock, send_time, executor_.GetTime()};
+  leader_.AddAddresses(reply.metadata_addresses);
+  leader_.SetLeader(address);
+  map_fetcher_.HandleAnnouncement(address, reply.announcement, GetSilenceTimeout());
+  // The rest applies only to a shard that is known to belong to this leader's file system.
+  if (map_fetcher_.is_metadata_replaced() || (map().version == 0 && reply.announcement.map_version != 0))
+    return;
+  has_map_ = true;
+  RecordSuspensions(send_time, std::move(reply.suspensions));
+  reply_time_ = executor_.GetTime();
+  leader_clock_ = {reply.leader_clock, send_time};
+  write_fence_.Update(std::move(reply.fenced_writers), reply.leader_clock);
+  if (reply.log_mark.index != 0) listener_.HandleLogMark(reply.log_mark);
+}
+
+void HeartbeatSender::HandleMapChange() {
+  const bool had_map = std::exchange(has_map_, true);
+  listener_.HandleMapChange();
+  if (had_map) return;
+  reply_time_ = executor_.GetTime();
+  SendHeartbeat();
 }
 
 void HeartbeatSender::RecordSuspensions(TimePoint send_time, SuspensionList list) {
@@ -58,30 +79,6 @@ WriterStamp HeartbeatSender::GetWriterStamp(ClientId client) const {
   if (!suspensions_.buckets || std::ranges::binary_search(*suspensions_.buckets, GetSuspensionBucket(client)))
     return {};
   return {suspensions_.term, executor_.GetTime() - suspensions_time_};
-}
-
-void HeartbeatSender::RefreshMap() {
-  is_refreshing_ = !refresh_tasks_.empty();
-  if (!is_refreshing_) return;
-  leader_.Send(GetClusterMapRequest{map_.version}, kLeaderTimeout, [this](Result<ClusterMapUpdate> update) {
-    if (update) ApplyUpdate(*update);
-    executor_.ScheduleAfter(kMinRefreshInterval, [this] { RefreshMap(); });
-    // Posting lets the fences of new, idle groups complete first.
-    for (Task& task : std::exchange(refresh_tasks_, {})) executor_.Post(std::move(task));
-  });
-}
-
-void HeartbeatSender::ApplyUpdate(const ClusterMapUpdate& update) {
-  if (is_metadata_replaced_) return;
-  if (!map_.disks.empty() && update.version > map_.version && !update.disks.empty()) {
-    const DiskInfo& first = update.disks.front();
-    if (first.id == DiskId{0} && FileSystemIdentity{first.uuid, first.restore_stamp} != map_.GetIdentity()) {
-      is_metadata_replaced_ = true;
-      return listener_.HandleReplacedMetadata();
-    }
-  }
-  has_map_ = true;
-  if (map_.ApplyUpdate(update)) listener_.HandleMapChange();
 }
 
 }  // namespace fairfs

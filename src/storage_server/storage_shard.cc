@@ -108,7 +108,7 @@ StorageShard::StorageShard(Executor& executor, Transport& transport, ShardOption
       transport_(transport),
       options_(std::move(options)),
       leader_(transport, options_.metadata_addresses),
-      heartbeats_(executor, leader_, *this),
+      heartbeats_(executor, transport, leader_, options_.map_source, *this),
       counters_(executor, transport, dispatcher_, map(), options_.disk.scheduler) {
   for (const ShardDisk& disk : disks) AddDisk(disk);
   RegisterClientHandlers();
@@ -241,9 +241,11 @@ void StorageShard::RouteToReplica(Handler handler, bool may_refresh, Request req
                                   ReplyCallback<Request> done) {
   const MemberTarget target = GetMemberTarget(request);
   const GroupInfo* group = map().FindGroup(target.group);
-  if (may_refresh && (group == nullptr || group->epoch < target.epoch) && heartbeats_.CanWaitForRefresh()) {
-    return heartbeats_.RunAfterRefresh([this, handler, request = std::move(request),
-                                        payload = std::move(payload), done = std::move(done)]() mutable {
+  if (may_refresh && (group == nullptr || group->epoch < target.epoch) &&
+      heartbeats_.map_fetcher().CanWaitForRefresh()) {
+    return heartbeats_.map_fetcher().RunAfterRefresh([this, handler, request = std::move(request),
+                                                      payload = std::move(payload),
+                                                      done = std::move(done)]() mutable {
       RouteToReplica(handler, /*may_refresh=*/false, std::move(request), std::move(payload), std::move(done));
     });
   }
@@ -444,6 +446,9 @@ void StorageShard::RegisterDiskHandlers() {
     // See MetadataService::ServeClusterMap. All groups are attached at once.
     if (!map().groups.empty() && IsDetached(map().groups.front())) return done(ClusterMapUpdate());
     done(request.GetChanges(map()));
+  });
+  dispatcher_.Register<FetchMapRequest>([this](const Peer&, const FetchMapRequest& request, auto done) {
+    heartbeats_.map_fetcher().ServeFetch(request, std::move(done));
   });
   dispatcher_.Register<GetLeaderSilenceRequest>([this](const Peer&, const auto&, auto done) {
     // The time since a restart says nothing about when an outage began.

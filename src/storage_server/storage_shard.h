@@ -28,8 +28,9 @@ struct ShardOptions {
   // Runs once the metadata has been restored or replaced. The disks stay offline until a new shard opens
   // them.
   std::function<void(const std::vector<Address>& metadata_addresses)> on_replaced_metadata;
-  SegmentMigrator migrate_segment;  // May be null.
-  bool paces_writes = false;        // See WritePacer. It needs automatic migration.
+  SegmentMigrator migrate_segment;    // May be null.
+  bool paces_writes = false;          // See WritePacer. It needs automatic migration.
+  std::optional<Address> map_source;  // See MapFetcher.
 };
 
 // Routes requests to the replicas on its disks. Performs I/O only through its arguments.

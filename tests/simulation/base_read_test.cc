@@ -20,6 +20,24 @@ class BaseReadTest : public MigratedFileFixture {
     });
   }
 
+  // Returns the hosts of the first `count` members of the code set that has the start of the file.
+  std::vector<StorageHost*> FindMemberHosts(size_t count) {
+    const auto id = std::make_shared<CodeSetId>();
+    cluster_->network().InterceptOutgoing([id](const InterceptedCall& call) {
+      if (call.request.type == ReadChunkRequest::kType)
+        *id = DecodeMessage<ReadChunkRequest>(call.request.body).value().chunk.set;
+    });
+    const File file = Open(AddUser(), /*is_writable=*/false);
+    EXPECT_OK(Read(file, 0, 1));
+    Close(file);
+    const ClusterMap map = cluster_->GetStatus().value().map;
+    std::vector<StorageHost*> hosts;
+    for (const CodeSetMember& member : map.FindCodeTable(id->table)->sets.at(id->index).members)
+      hosts.push_back(&cluster_->storage_hosts()[map.FindDisk(member.disk)->server.value]);
+    hosts.resize(count);
+    return hosts;
+  }
+
   // Returns the longest latency.
   Duration ReadSequentially(const File& file) {
     Duration max_latency{};
@@ -102,18 +120,22 @@ TEST_F(BaseReadTest, LostBlockFailsOnlyItsOwnReadsAndOnlyUntilItIsOverwritten) {
 }
 
 TEST_F(BaseReadTest, StreamDecodesALostCellInOneRunAndSurvivesTheLossOfItsSource) {
-  for (const bool is_source_lost : {false, true}) {
+  for (const auto& [is_source_lost, member_count] : {std::pair{false, 1}, {false, 2}, {true, 1}, {true, 2}}) {
     StartWithMigratedFile();
     const ClusterMap map = cluster_->GetStatus().value().map;
-    cluster_->storage_hosts()[0].Kill();
+    FindMemberHosts(member_count).back()->Kill();
     RunFor(3s);
     // A read of the client asks for at most kReadSize bytes, so a longer request belongs to a run.
     size_t run_request_count = 0;
     uint64_t requested_bytes = 0;
-    cluster_->network().InterceptOutgoing([&](const InterceptedCall& call) {
+    std::tuple<TimePoint, ChunkId, uint64_t, uint32_t> last_request;
+    cluster_->network().InterceptOutgoing([&, is_source_lost = is_source_lost](const InterceptedCall& call) {
       if (call.request.type != ReadChunkRequest::kType || !call.host.starts_with("user")) return;
       const auto request = DecodeMessage<ReadChunkRequest>(call.request.body).value();
-      requested_bytes += request.length;
+      // A read that passes from an intact cell into the lost one asks for its first part also as a source.
+      const std::tuple key(call.executor.GetTime(), request.chunk, request.offset, request.length);
+      if (std::exchange(last_request, key) != key || request.length >= kReadSize)
+        requested_bytes += request.length;
       if (request.length > kReadSize && run_request_count++ == 0 && is_source_lost)
         cluster_->storage_hosts()[map.FindDisk(request.disk)->server.value].SetPaused(true);
     });
@@ -215,11 +237,10 @@ TEST_F(BaseReadTest, ThirdLossGivesAnErrorAndNoWrongBytes) {
     SCOPED_TRACE(is_replaced);
     StartWithMigratedFile(/*seed=*/1, {3, 2});
     const File reader = Open(AddUser(), /*is_writable=*/false);
-    for (size_t index = 0; index < 3; ++index) {
-      StorageHost& host = cluster_->storage_hosts()[index];
-      host.CutPower();
-      for (SimulatedDisk& disk : host.disks()) disk.Wipe();
-      if (is_replaced) host.Start();
+    for (StorageHost* host : FindMemberHosts(3)) {
+      host->CutPower();
+      for (SimulatedDisk& disk : host->disks()) disk.Wipe();
+      if (is_replaced) host->Start();
     }
     size_t error_count = 0;
     for (uint64_t offset = 0; offset < kFileSize; offset += kReadSize) {

@@ -21,13 +21,16 @@ constexpr std::array kSimultaneousStopProbabilities = {0.0, 0.5, 1.0};
 constexpr uint64_t kTailBlockCount = 8;
 
 // The steps of the protocols, at which a fault is most likely to find a bug.
-constexpr std::array kCriticalTypes = {
-    WriteRequest::kType,           ReadRequest::kType,        DataEndRequest::kType,
-    TruncateObjectsRequest::kType, DeleteFilesRequest::kType, ListObjectsRequest::kType,
-    ReplicateRequest::kType,       FenceRequest::kType,       MergeRequest::kType,
-    LeaseRequest::kType,           ListExtentsRequest::kType, FetchRequest::kType,
-    ListRequestsRequest::kType,    HeartbeatRequest::kType,   GetClusterMapRequest::kType,
-    TruncateRequest::kType,        GetSegmentsRequest::kType, CloseRequest::kType};
+constexpr std::array kCriticalTypes = {WriteRequest::kType,         ReadRequest::kType,
+                                       DataEndRequest::kType,       TruncateObjectsRequest::kType,
+                                       DeleteFilesRequest::kType,   ListObjectsRequest::kType,
+                                       ReplicateRequest::kType,     FenceRequest::kType,
+                                       MergeRequest::kType,         LeaseRequest::kType,
+                                       ListExtentsRequest::kType,   FetchRequest::kType,
+                                       ListRequestsRequest::kType,  HeartbeatRequest::kType,
+                                       GetClusterMapRequest::kType, FetchMapRequest::kType,
+                                       TruncateRequest::kType,      GetSegmentsRequest::kType,
+                                       CloseRequest::kType};
 constexpr std::array kMigrationTypes = {
     ClaimSegmentRequest::kType,      SnapshotObjectRequest::kType, BeginAttemptRequest::kType,
     CreateChunkRequest::kType,       UploadGrantRequest::kType,    WriteChunkRequest::kType,

@@ -72,6 +72,8 @@ TEST_F(RepairPlacementTest, ShortRestartMovesNoOldData) {
 
 TEST_F(RepairPlacementTest, BlankDiskThatReturnsLateIsFilledInTheBackground) {
   StartFilledCluster(0.5);
+  RunFor(2min);  // If the files were placed unevenly, the rebalancer's delay has already begun.
+  primary_ = &GetMemberHost(cluster_->WaitUntilSettled().value().map, 0);
   const uint64_t used_bytes = GetUsedBytes(*primary_);
   WipeDisks(*primary_);
   RunFor(30s);

@@ -5,7 +5,9 @@
 #include <algorithm>
 
 #include "common/checksum.h"
+#include "protocol/cluster_messages.h"
 #include "protocol/storage_messages.h"
+#include "replication/peer_messages.h"
 
 namespace fairfs {
 namespace {
@@ -53,10 +55,12 @@ class SimulatedNetwork::InterceptedTransport final : public Transport {
     if (spdlog::should_log(spdlog::level::trace)) TraceCall(address, request, ++call_count_, done);
     if (!RunInterceptors(network_.outgoing_interceptors_, {host_, address, executor_, request, done})) return;
     const auto is_duplicated = std::make_shared<bool>();
+    // Nothing waits for these, because the next one follows at a fixed interval.
+    const bool is_periodic = request.type == HeartbeatRequest::kType || request.type == LeaseRequest::kType;
     transport_->Call(address, lane, std::move(request), timeout,
-                     [this, is_duplicated, start_time = network_.scheduler_.GetTime(),
+                     [this, is_duplicated, is_periodic, start_time = network_.scheduler_.GetTime(),
                       done = std::move(done)](Result<Message> reply) mutable {
-                       if (!reply && reply.error().code == ErrorCode::kOutcomeUnknown) {
+                       if (!is_periodic && !reply && reply.error().code == ErrorCode::kOutcomeUnknown) {
                          network_.unanswered_calls_.emplace_back(start_time, network_.scheduler_.GetTime());
                        }
                        // The refusal of one copy says nothing about the other.
