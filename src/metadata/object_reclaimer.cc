@@ -105,7 +105,7 @@ void ObjectReclaimer::StartDeletionRound() {
   for (size_t pair_count = 0; !deleted_files_.empty() && round->files.size() < kFilesPerDeletionRound &&
                               pair_count < kMaxPairsPerRound;
        deleted_files_.pop_front()) {
-    auto& [file, failed_groups, start_time] = deleted_files_.front();
+    auto& [file, failed_groups, start_time, is_purged] = deleted_files_.front();
     DeletionRecord record =
         transaction.Get<DeletionRecord>(MakeKey(Table::kDeletion, file)).value_or(DeletionRecord());
     if (failed_groups.empty() || executor_.GetTime() - start_time >= kTombstoneRenewalInterval) {
@@ -115,7 +115,8 @@ void ObjectReclaimer::StartDeletionRound() {
     }
     pair_count += record.groups.size();
     for (const GroupId group : record.groups) files_by_group[group].push_back(file);
-    round->files.push_back({file, record.has_segment_records, std::move(record.groups), start_time});
+    round->files.push_back(
+        {file, record.has_segment_records && !is_purged, std::move(record.groups), start_time});
   }
   for (const auto& [group, files] : files_by_group) {
     for (const GroupMember& member : map_.groups.at(group.value).members)
@@ -151,18 +152,24 @@ void ObjectReclaimer::FinishDeletionRound(DeletionRound& round) {
   std::vector<DeletedFile> failed_files;
   for (DeletionRound::File& file : round.files) {
     std::erase_if(file.groups, [&](GroupId group) { return !round.failed_groups.contains(group); });
-    if (!file.groups.empty()) {
-      failed_files.push_back({file.id, {file.groups.begin(), file.groups.end()}, file.start_time});
-    } else if (file.has_segment_records) {
-      purge_ranges_.push_back(MakePrefixRange(MakeKey(Table::kSegment, file.id)));
+    DeletedFile deleted{
+        file.id, {file.groups.begin(), file.groups.end()}, file.start_time, /*is_purged=*/true};
+    if (file.has_segment_records) {
+      purges_.push_back({MakePrefixRange(MakeKey(Table::kSegment, file.id)), std::move(deleted)});
+    } else if (!file.groups.empty()) {
+      failed_files.push_back(std::move(deleted));
     } else {
       transaction.Erase(MakeKey(Table::kDeletion, file.id));
       --deletion_count_;
     }
   }
   transaction.Submit();
-  if (failed_files.empty()) return;
-  executor_.ScheduleAfter(kDeletionRetryDelay, lifetime_.Guard([this, files = std::move(failed_files)] {
+  RepeatDeletions(std::move(failed_files));
+}
+
+void ObjectReclaimer::RepeatDeletions(std::vector<DeletedFile> files) {
+  if (files.empty()) return;
+  executor_.ScheduleAfter(kDeletionRetryDelay, lifetime_.Guard([this, files = std::move(files)] {
     deleted_files_.insert(deleted_files_.end(), files.begin(), files.end());
   }));
 }
@@ -170,9 +177,10 @@ void ObjectReclaimer::FinishDeletionRound(DeletionRound& round) {
 void ObjectReclaimer::PurgeSegmentRecords() {
   Transaction transaction(state_);
   size_t budget = kSegmentsPerPurgeStep;
-  while (budget != 0 && !purge_ranges_.empty()) {
-    KeyRange& range = purge_ranges_.front();
-    const FileId file{GetKeyInteger(range.begin, 0)};
+  std::vector<DeletedFile> failed_files;
+  while (budget != 0 && !purges_.empty()) {
+    auto& [range, deleted] = purges_.front();
+    const FileId file = deleted.id;
     std::vector<Row<SegmentLayout>> entries = transaction.Scan<SegmentLayout>(range, budget);
     for (auto& [key, layout] : entries) {
       transaction.Erase(key);
@@ -182,14 +190,19 @@ void ObjectReclaimer::PurgeSegmentRecords() {
     budget -= entries.size();
     if (budget == 0) {
       range.begin = entries.back().key;
-    } else {
-      transaction.Erase(MakeKey(Table::kDeletion, file));
-      purge_ranges_.pop_front();
-      --deletion_count_;
-      --budget;
+      break;
     }
+    if (deleted.failed_groups.empty()) {
+      transaction.Erase(MakeKey(Table::kDeletion, file));
+      --deletion_count_;
+    } else {
+      failed_files.push_back(std::move(deleted));
+    }
+    purges_.pop_front();
+    --budget;
   }
   transaction.Submit();
+  RepeatDeletions(std::move(failed_files));
 }
 
 }  // namespace fairfs

@@ -27,6 +27,12 @@ class ObjectReclaimer {
     FileId id;
     std::vector<GroupId> failed_groups;  // Only these are repeated. Empty before the first attempt.
     TimePoint start_time;                // Of the last attempt in all groups.
+    bool is_purged = false;              // Its segment records have been erased.
+  };
+
+  struct Purge {
+    KeyRange range;    // The remaining segment records.
+    DeletedFile file;  // It is repeated afterwards if it has failed groups.
   };
 
   // Queues one page of the deletions of earlier leaders. There may be too many to read within the lease.
@@ -35,6 +41,7 @@ class ObjectReclaimer {
   void StartDeletionRounds();
   void StartDeletionRound();
   void FinishDeletionRound(DeletionRound& round);
+  void RepeatDeletions(std::vector<DeletedFile> files);
   void PurgeSegmentRecords();
 
   SpeculativeState& state_;
@@ -46,7 +53,8 @@ class ObjectReclaimer {
   std::optional<KeyRange> unscanned_deletions_ = MakePrefixRange(MakeKey(Table::kDeletion));
   std::set<FileId> deletions_during_scan_;
   std::deque<DeletedFile> deleted_files_;  // Their objects are to be deleted next.
-  std::deque<KeyRange> purge_ranges_;      // The remaining segment records of files without objects.
+  // These follow the first attempt, so that a group that is down does not keep the chunks of other disks.
+  std::deque<Purge> purges_;
   size_t deletion_count_ = 0;
   size_t round_count_ = 0;
   size_t request_count_ = 0;  // In flight, of all rounds.
