@@ -132,8 +132,10 @@ class TrashTreeReader {
       const auto is_directory = [](const TrashEntry& entry) {
         return entry.attributes.type == FileType::kDirectory;
       };
-      if (subdirectories->contains(name) || std::ranges::any_of(child.entries, is_directory))
-        FAIRFS_RETURN_IF_ERROR(LookUp(child, name, /*follows_symlink=*/false));
+      if (!subdirectories->contains(name) && std::ranges::none_of(child.entries, is_directory)) continue;
+      const Result<void> found = LookUp(child, name, /*follows_symlink=*/false);
+      if (!found && !IsHidden(found.error())) return ForwardError(found);
+      if (!found) nodes_.pop_back();
     }
     return {};
   }

@@ -116,6 +116,7 @@ struct TrashState {
   std::optional<Duration> retention;
   std::optional<Duration> min_age;
   FileTime last_expiry_time;  // Of the entries that have been removed from it.
+  FileId restored_copy;       // The latest, or zero.
 };
 
 struct Inode {

@@ -3,7 +3,7 @@
 
 #include "metadata/operations.h"
 #include "metadata/paths.h"
-#include "metadata/trash.h"
+#include "metadata/trash_access.h"
 
 namespace fairfs {
 namespace {
@@ -14,55 +14,10 @@ Result<bool> IsPermitted(const Result<void>& check) {
   return check.has_value();
 }
 
-// Loads an existing or dormant directory to which the caller has the access `mask`.
-Result<Inode> LoadTrashDirectory(Operation& operation, FileId id, uint32_t mask) {
-  Result<Inode> directory = LoadInode(operation.transaction, id);
-  if (!directory) return directory;
-  if (!directory->IsDirectory())
-    return MakeError(ErrorCode::kNotDirectory, "inode {} is not a directory", id);
-  FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), *directory, mask));
-  if (operation.credentials().uid == 0) return directory;
-  const Result<bool> is_searchable = AreAncestorsSearchable(operation, directory->parent);
-  if (!is_searchable) return ForwardError(is_searchable);
-  if (*is_searchable) return directory;
-  return MakeError(ErrorCode::kPermissionDenied, "uid {} may not search a directory above inode {}",
-                   operation.credentials().uid, id);
-}
-
-Inode BuildDirectory(const DirectoryPermissions& permissions, FileId id) {
-  return {.attributes = {.inode = id.value,
-                         .type = FileType::kDirectory,
-                         .mode = permissions.mode,
-                         .uid = permissions.uid,
-                         .gid = permissions.gid},
-          .access_acl = permissions.acl};
-}
-
-// Whether the caller could look the name up at its removal.
-Result<void> CheckWasReachable(const CallerCredentials& credentials, const TrashRecord& record) {
-  if (credentials.uid == 0 || credentials.uid == record.remover_uid) return {};
-  if (record.permissions.empty())
-    return MakeError(ErrorCode::kPermissionDenied, "only uid {} and root may restore '{}'",
-                     record.remover_uid, record.key.name);
-  for (const DirectoryPermissions& permissions : record.permissions)
-    FAIRFS_RETURN_IF_ERROR(CheckAccess(credentials, BuildDirectory(permissions, record.key.directory), X_OK));
-  return {};
-}
-
-// The caller must have been able to remove the name at its removal, and must be able to now. So a later
-// change of permissions exposes no file that was removed before it.
-Result<void> CheckRestorable(const CallerCredentials& credentials, const Inode& directory,
-                             const TrashRecord& record, const Inode& inode) {
-  FAIRFS_RETURN_IF_ERROR(CheckWasReachable(credentials, record));
-  FAIRFS_RETURN_IF_ERROR(CheckEntryWritable(credentials, directory, &inode));
-  if (credentials.uid == 0 || credentials.uid == record.remover_uid) return {};
-  return CheckEntryWritable(credentials, BuildDirectory(record.permissions.front(), record.key.directory),
-                            &inode);
-}
-
 struct RestorableEntry {
   TrashRecord record;
   Inode inode;
+  FileId directory;  // See LoadTrashDirectory.
 };
 
 Result<RestorableEntry> LoadRestorableEntry(Operation& operation, const TrashKey& key) {
@@ -75,7 +30,7 @@ Result<RestorableEntry> LoadRestorableEntry(Operation& operation, const TrashKey
   Result<Inode> inode = LoadInode(operation.transaction, record->file);
   if (!inode) return ForwardError(inode);
   FAIRFS_RETURN_IF_ERROR(CheckRestorable(operation.credentials(), *directory, *record, *inode));
-  return RestorableEntry{std::move(*record), std::move(*inode)};
+  return RestorableEntry{std::move(*record), std::move(*inode), directory->GetId()};
 }
 
 Result<FileAttributes> RestoreDirectory(Operation& operation, RestorableEntry& entry, Inode& destination) {
@@ -91,8 +46,11 @@ Result<FileAttributes> RestoreDirectory(Operation& operation, RestorableEntry& e
   if (inode.trash) {
     inode.trash->name_count = 0;
     inode.trash->is_dormant = false;
+    inode.trash->restored_copy = {};
   }
   FAIRFS_RETURN_IF_ERROR(AllocateInode(transaction, inode));
+  if (entry.inode.trash) entry.inode.trash->restored_copy = inode.GetId();
+  StoreInode(transaction, entry.inode);
   inode.creation_time = entry.inode.creation_time;
   inode.attributes.access_time = entry.inode.attributes.access_time;
   inode.attributes.modification_time = entry.inode.attributes.modification_time;
@@ -201,6 +159,8 @@ Result<FileAttributes> Execute(Operation& operation, const RestoreTrashRequest& 
   if (!path) return ForwardError(path);
   if (path->inode) return MakeError(ErrorCode::kAlreadyExists, "'{}' already exists", request.key.name);
   FAIRFS_RETURN_IF_ERROR(CheckEntryWritable(operation.credentials(), path->directory, nullptr));
+  if (path->directory.GetId() != entry->directory)
+    FAIRFS_RETURN_IF_ERROR(CheckForeignDestination(operation, entry->record, path->directory));
   if (entry->inode.IsDirectory()) return RestoreDirectory(operation, *entry, path->directory);
   return RestoreFile(operation.transaction, *entry, path->directory);
 }

@@ -166,6 +166,49 @@ TEST_F(TrashTest, RestoreNeedsThePermissionsOfThenAndOfNow) {
   EXPECT_OK(Restore(alice_, private_key));
 }
 
+TEST_F(TrashTest, RestoreIntoAnotherDirectoryWidensNoAccess) {
+  const FileId top = MakeKeepingDirectory("d");
+  ASSERT_OK(alice_.MakeDirectory("d/private", 0700));
+  const FileId inner = GetId(alice_.MakeDirectory("d/private/inner"));
+  ASSERT_OK(alice_.MakeFile("d/private/inner/f"));
+  ASSERT_OK(alice_.Unlink("d/private/inner/f"));
+  const TrashKey key = List(root_, inner).at(0).key;
+  int count = 0;
+  const auto restore_below = [&](TestClient& owner, uint32_t outer_mode, uint32_t inner_mode) {
+    const std::string path = fmt::format("d/{}", ++count);
+    EXPECT_OK(owner.MakeDirectory(path, outer_mode));
+    return root_.Call(RestoreTrashRequest{
+        .key = key, .destination = GetId(owner.MakeDirectory(path + "/inner", inner_mode))});
+  };
+  EXPECT_ERROR(root_.Call(RestoreTrashRequest{.key = key, .destination = top}), ErrorCode::kNotPermitted);
+  EXPECT_ERROR(restore_below(bob_, 0700, 0700), ErrorCode::kNotPermitted);
+  EXPECT_ERROR(restore_below(alice_, 0755, 0755), ErrorCode::kNotPermitted);
+  EXPECT_ERROR(restore_below(alice_, 0710, 0755), ErrorCode::kNotPermitted);
+  EXPECT_OK(restore_below(alice_, 0700, 0755));
+}
+
+TEST_F(TrashTest, RestoredDirectoryGuardsItsRemainingEntries) {
+  const FileId top = MakeKeepingDirectory("d");
+  const FileId work = GetId(alice_.MakeDirectory("d/work", 0777));
+  const FileId inner = GetId(alice_.MakeDirectory("d/work/inner", 0777));
+  for (const char* path : {"d/work/f", "d/work/inner/f"}) {
+    ASSERT_OK(alice_.MakeFile(path));
+    ASSERT_OK(alice_.Unlink(path));
+  }
+  for (const char* path : {"d/work/inner", "d/work"})
+    ASSERT_OK(alice_.Call(RemoveRequest{.path = {.path = path}, .is_directory = true}));
+  const std::array keys{List(bob_, work).at(0).key, List(bob_, inner).at(0).key};
+  ASSERT_OK(Restore(alice_, List(alice_, top).back().key));
+  ASSERT_OK(alice_.Call(RemoveRequest{.path = {.path = "d/work"}, .is_directory = true}));
+  const FileId copy = GetId(Restore(alice_, List(alice_, top).back().key));
+  ASSERT_OK(alice_.Call(SetAttributesRequest{.path = {copy}, .mode = 0700}));
+  for (const TrashKey& key : keys) {
+    EXPECT_TRUE(List(bob_, key.directory).empty());
+    EXPECT_ERROR(bob_.Call(DiscardTrashRequest{.key = key}), ErrorCode::kPermissionDenied);
+  }
+  EXPECT_OK(alice_.Call(RestoreTrashRequest{.key = keys[0], .destination = copy}));
+}
+
 TEST_F(TrashTest, QuotaIgnoresTrashButLimitsARestore) {
   const FileId directory = MakeKeepingDirectory("d");
   ASSERT_OK(root_.Call(SetQuotaRequest{.id = {QuotaKind::kUser, 1000}, .file_limit = 1}));
