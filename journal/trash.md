@@ -26,13 +26,22 @@ any directory has ever had.
 A check of the present permissions alone is unsafe: Alice removes a file from a private directory, opens that directory to Bob, and Bob restores the file.
 So a record keeps the permissions of its directory, and of each one above that not everybody may search, and both sets must allow the removal.
 
+A removed directory's permissions cannot change, so once it is restored, its inode names the copy, whose permissions are the present ones. Any other
+destination must keep out everybody whom the recorded directories kept out.
+
 ## Space
 
 Trash is charged to no quota, which is simpler than reclaiming it inside a refused request. A user can thus hold more than the quota for up to 30 days, but only in space that nobody needs.
 
-The leader gives the only final `ENOSPC`, so one hook there turns it into a retry while trash is left or its deletion is under way.
+The leader gives the only final `ENOSPC`, and does so only after a pass that began after the refusal has found nothing to delete on the request's disks.
 
-Two mistakes of the first reclaimer were found in testing. It ignored which disks were full, so one full layout emptied everybody's trash; now only files on nearly full disks go early.
-And it credited each file's size, so 100 sparse files delayed a write by 292 s; now a pass that gains little is followed by one four times as large.
+| Source of a file's bytes on a disk | Result |
+| --- | --- |
+| Its size, with an amount that grows fourfold while passes gain little | The first design. Sparse files, killed writers, outages and files on other disks each emptied the whole trash |
+| Its layouts and bases | Exact for chunks, but a layout does not say which units were written or evicted |
+| The disk's index, by `MeasureFilesRequest` (kept) | One request for each disk and about 400 files. Chunks are not indexed by file, so the disk reads its whole chunk directory in memory |
 
-The first version took the free space from `df`, which counts a disk that is down as full. A restart of the cluster would have emptied the trash.
+The same request returns the free space and what remains of the files that were deleted before, so no delay has to stand for a deletion's end.
+
+A disk that has not reported to this leader counts as empty, because the map's `recorded_free_bytes` dates from the disk's last change of state, and may be months old.
+A reserve that is too small then costs only time: writes, repairs and `fairfs migrate` ask for space. Automatic migration does not, because nothing fails without it.

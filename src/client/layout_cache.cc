@@ -111,16 +111,19 @@ void LayoutCache::Invalidate(const ObjectTarget& target) {
 }
 
 void LayoutCache::RequestMove(HandleState& handle, uint64_t offset, uint64_t target_generation,
-                              const Deadline& deadline, Callback<void> done) {
+                              bool is_persistent, const Deadline& deadline, Callback<void> done) {
   const StripeMap* map = FindLayout(GetSegmentIndex(offset, segment_size_));
   if (map == nullptr || GetTargetGeneration(*map) > target_generation) return done({});
-  handle.CallWithHandle(
-      MoveSegmentRequest{.file = handle.file(), .offset = offset, .generation = target_generation}, deadline,
-      [self = shared_from_this(), done = std::move(done)](Result<FileView> view) mutable {
-        const Result<void> checked = view ? ValidateFileView(*view) : ForwardError(view);
-        if (checked) self->InstallView(std::move(*view));
-        done(checked);
-      });
+  handle.CallWithHandle(MoveSegmentRequest{.file = handle.file(),
+                                           .offset = offset,
+                                           .generation = target_generation,
+                                           .is_persistent = is_persistent},
+                        deadline,
+                        [self = shared_from_this(), done = std::move(done)](Result<FileView> view) mutable {
+                          const Result<void> checked = view ? ValidateFileView(*view) : ForwardError(view);
+                          if (checked) self->InstallView(std::move(*view));
+                          done(checked);
+                        });
 }
 
 void LayoutCache::Resolve(LayoutDemand demand, const Deadline& deadline, Callback<bool> done) {

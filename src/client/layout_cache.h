@@ -56,8 +56,9 @@ class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
   // Call when a storage server has refused `target` with kStaleGeneration.
   void Invalidate(const ObjectTarget& target);
   // Call when a storage server has refused a write at `offset` with kNoSpace. Success means "try it again".
-  void RequestMove(HandleState& handle, uint64_t offset, uint64_t target_generation, const Deadline& deadline,
-                   Callback<void> done);
+  // See MoveSegmentRequest.
+  void RequestMove(HandleState& handle, uint64_t offset, uint64_t target_generation, bool is_persistent,
+                   const Deadline& deadline, Callback<void> done);
 
   // Returns true once the layout has been cached, and false if the segment was a hole of `generation()` at
   // some time after this call.

@@ -16,7 +16,10 @@ namespace {
 constexpr uint64_t kWindowBytes = 256 * kMiB;
 constexpr uint32_t kWindowPieceCount = 4096;
 // The attempts take about 3 s, in which the leader normally hears that the disk is full and moves the unit.
-constexpr uint32_t kMaxRefusalCount = 40;
+constexpr uint32_t kPersistentRefusalCount = 40;
+// From then on, the leader delays or fails the write whenever a disk is short of space. So this ends only
+// refusals that no report explains.
+constexpr uint32_t kMaxRefusalCount = 160;
 // An outdated layout and an outdated WriteCondition::version_limit both give kStaleGeneration.
 constexpr uint32_t kMaxVersionLimitRetryCount = 4;
 
@@ -151,7 +154,8 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
           };
           if (code == ErrorCode::kCapabilityExpired)
             return access_.handle->RenewCapability(deadline_, std::move(resume));
-          layouts_.RequestMove(*access_.handle, piece.offset, generation, deadline_, std::move(resume));
+          layouts_.RequestMove(*access_.handle, piece.offset, generation,
+                               piece.refusal_count > kPersistentRefusalCount, deadline_, std::move(resume));
         });
   }
 

@@ -57,6 +57,7 @@ class ClusterState {
 
   // For SegmentMover.
   const ClusterMap& map() const { return map_; }
+  const DiskMonitor& monitor() const { return controller_.monitor(); }
   std::span<const PlacementDisk> disk_statuses() const { return disk_statuses_; }
   // Tells the load planner that the writes of `job` can be placed under `policy`.
   void RecordWriter(JobId job, const LayoutPolicy& policy);

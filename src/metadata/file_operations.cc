@@ -10,6 +10,7 @@
 #include "metadata/cluster_state.h"
 #include "metadata/operations.h"
 #include "metadata/paths.h"
+#include "metadata/refused_write.h"
 #include "metadata/restore_auditor.h"
 #include "metadata/segment_mover.h"
 #include "metadata/shared_handle_table.h"
@@ -178,6 +179,10 @@ Result<SegmentLayout> AllocateSegment(Operation& operation, Inode& inode, uint32
   }
   if (transaction.IsAborted()) return MakeError(ErrorCode::kUnavailable, "the transaction was aborted");
   Result<SegmentLayout> layout = operation.cluster.AllocateLayout(operation.job, inode, index, write_size);
+  if (!layout && layout.error().code == ErrorCode::kNoSpace) {
+    operation.space_demand = {inode.GetId(), GetSegmentRange(index, inode.segment_size).begin};
+    operation.space_demand->AddAllowedDisks(operation.cluster, inode);
+  }
   if (!layout) return layout;
   // Its objects may have eviction records from before a truncation.
   if (inode.MayHaveEvictions()) layout->bases.floor = GetLastBaseId(transaction);
@@ -485,8 +490,7 @@ Result<FileView> Execute(Operation& operation, const MoveSegmentRequest& request
     return MakeError(ErrorCode::kUnavailable, "the transaction was aborted");
   if (!segments.empty() && !operation.mover.IsMoving(request.file, index) &&
       std::max(inode->generation, segments.front().generation) <= request.generation) {
-    FAIRFS_RETURN_IF_ERROR(
-        operation.mover.MoveRefusedWrite(operation.job, *inode, segments.front(), request.offset));
+    FAIRFS_RETURN_IF_ERROR(ResolveRefusedWrite(operation, *inode, segments.front(), request));
   }
   if (operation.mover.IsMoving(request.file, index)) {
     operation.blocking_file = request.file;

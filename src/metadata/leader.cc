@@ -105,6 +105,7 @@ Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, L
       reclaimer_(state_, transport, cluster_.committed_map(), ListFollowerAddresses(options),
                  [this](FileId file) { ResumeBlockedRequests(file); }),
       mover_(state_, transport, cluster_, [this](FileId file) { ResumeBlockedRequests(file); }),
+      trash_reclaimer_(state_, transport, cluster_),
       poller_(poller),
       trimmer_(trimmer),
       auditor_(state_, transport, cluster_, trimmer, reclaimer_,

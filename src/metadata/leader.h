@@ -20,6 +20,7 @@
 #include "metadata/segment_mover.h"
 #include "metadata/session_table.h"
 #include "metadata/shared_handle_table.h"
+#include "metadata/trash_expirer.h"
 #include "metadata/trash_reclaimer.h"
 
 namespace fairfs {
@@ -99,7 +100,8 @@ class Leader {
   ObjectReclaimer reclaimer_;
   SegmentMover mover_;
   QuotaRecounter quota_recounter_{state_};
-  TrashReclaimer trash_reclaimer_{state_, cluster_};
+  TrashExpirer trash_expirer_{state_, cluster_};
+  TrashReclaimer trash_reclaimer_;
   const ReplicaPoller& poller_;
   const LogTrimmer& trimmer_;
   RestoreAuditor auditor_;

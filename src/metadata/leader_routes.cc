@@ -34,10 +34,9 @@ absl::flat_hash_map<MessageType, Leader::Route> Leader::BuildRoutes() {
           } else {
             reply = leader.Serve(operation, *request);
           }
-          // An inode with too many extended attributes has the same error.
-          if (!reply && reply.error().code == ErrorCode::kNoSpace &&
-              !std::is_same_v<Request, SetExtendedAttributeRequest> &&
-              leader.trash_reclaimer_.ReclaimForRequest(operation.transaction))
+          if (!reply && reply.error().code == ErrorCode::kNoSpace && operation.space_demand &&
+              leader.trash_reclaimer_.ReclaimForRequest(operation.transaction, operation.context.id.client,
+                                                        *operation.space_demand))
             return MakeError(ErrorCode::kUnavailable, "the trash is being reclaimed: {}",
                              reply.error().message);
           if (!reply) return ForwardError(reply);
@@ -64,7 +63,7 @@ const Leader::Route* Leader::FindRoute(MessageType type) {
       SetQuotaRequest, ListQuotasRequest, RemoveQuotaRequest, GetPathUsageRequest, RecordAccessRequest,
       FindDataRangesRequest, PreviewScanRequest, ApplyScanRequest, JobActivityRequest, ListLocksRequest,
       SetPoolCodeRequest, AcceptChunkLossRequest, GetPoolPolicyRequest, ListClientsRequest,
-      EvictClientRequest, InspectFileRequest, GetParentRequest>();
+      EvictClientRequest, InspectFileRequest, GetParentRequest, ReclaimSpaceRequest>();
   const auto route = routes.find(type);
   return route == routes.end() ? nullptr : &route->second;
 }

@@ -4,6 +4,7 @@
 #include "metadata/caller_credentials.h"
 #include "metadata/inodes.h"
 #include "metadata/metadata_options.h"
+#include "metadata/space_demand.h"
 
 namespace fairfs {
 
@@ -33,6 +34,8 @@ struct Operation {
   std::optional<Truncation> awaited_truncation;
   // Set with `blocking_file` if the request waits for the release of this grant.
   std::optional<BufferGrantRecord> blocking_grant;
+  // Set with kNoSpace if the deletion of trash could help.
+  std::optional<SpaceDemand> space_demand;
   // Set with a success: the mutation has changed nothing, so a retry may be executed again.
   bool is_unlogged = false;
   bool may_wait = true;  // False once `blocking_file` would no longer delay the request.

@@ -6,11 +6,12 @@
 #include "common/executor.h"
 #include "protocol/leader_client.h"
 #include "protocol/metadata_messages.h"
+#include "protocol/space_messages.h"
 #include "protocol/storage_messages.h"
 
 namespace fairfs {
 
-// Sends the heartbeats of empty disks, and records truncations and deletions.
+// Sends the heartbeats of disks of 1 TiB, and records truncations and deletions.
 class FakeStorage {
  public:
   struct Shape {
@@ -40,6 +41,15 @@ class FakeStorage {
           for (const FileId file : request.files) deletions.emplace(file, request.disk);
           done(EmptyReply());
         });
+    dispatcher_.Register<MeasureFilesRequest>(
+        [this](const Peer&, const MeasureFilesRequest& request, Callback<MeasureFilesReply> done) {
+          const uint64_t uuid = map.disks.at(request.disk.value).uuid;
+          MeasureFilesReply reply{.free_bytes = GetFreeBytes(uuid)};
+          for (const auto& [file, byte_count] : stored_bytes[uuid]) {
+            if (std::ranges::count(request.files, file) != 0) reply.files.push_back({file, byte_count});
+          }
+          done(std::move(reply));
+        });
     dispatcher_.Register<DataEndRequest>(
         [this](const Peer&, const DataEndRequest&, Callback<DataEndReply> done) {
           if (!data_end_reply) return done(MakeError(ErrorCode::kUnavailable, "data_end_reply is not set"));
@@ -59,7 +69,15 @@ class FakeStorage {
     });
   }
 
-  uint32_t silent_server_count = 0;  // The first ones send no heartbeats.
+  uint64_t GetFreeBytes(uint64_t uuid) {
+    uint64_t free_bytes = kTiB;
+    for (const auto& [file, byte_count] : stored_bytes[uuid]) free_bytes -= std::min(free_bytes, byte_count);
+    return free_bytes;
+  }
+
+  std::map<uint64_t, std::map<FileId, uint64_t>> stored_bytes;  // By uuid.
+  std::map<uint64_t, std::vector<MemberRepair>> repairs;        // By uuid.
+  uint32_t silent_server_count = 0;                             // The first ones send no heartbeats.
   bool is_refusing = false;
   std::optional<DataEndReply> data_end_reply;  // For every object.
   std::vector<std::pair<GroupId, ObjectTruncation>> truncations;
@@ -89,9 +107,11 @@ class FakeStorage {
                                  .slot = slot,
                                  .incarnation = 1,
                                  .capacity_bytes = kTiB,
-                                 .free_bytes = kTiB,
                                  .is_flash = slot < shape_.flash_per_server});
-      heartbeat.disks.back().number = ++report_count_;
+      DiskReport& report = heartbeat.disks.back();
+      report.number = ++report_count_;
+      report.free_bytes = GetFreeBytes(report.uuid);
+      report.chunks.repairs = repairs[report.uuid];
     }
     leader_.Send(heartbeat, 1s,
                  [this, &executor, send_time = executor.GetTime()](Result<HeartbeatReply> reply) {

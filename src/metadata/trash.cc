@@ -60,6 +60,12 @@ std::string MakeTrashKey(const TrashKey& key) {
   return MakeKey(Table::kTrash, key.directory, key.name + '\0', key.sequence);
 }
 
+std::vector<Row<TrashKey>> ScanTrashByExpiry(Transaction& transaction, std::string first_key,
+                                             size_t max_count) {
+  return transaction.Scan<TrashKey>({std::move(first_key), MakePrefixRange(MakeKey(Table::kTrashExpiry)).end},
+                                    max_count);
+}
+
 void KeepInTrash(Operation& operation, Inode& directory, std::string_view name, Inode& inode) {
   Transaction& transaction = operation.transaction;
   const WallTime now = transaction.time();

@@ -37,6 +37,10 @@ struct TrashRecord {
 // Orders the removals from a directory by name, and then by sequence.
 std::string MakeTrashKey(const TrashKey& key);
 
+// Returns up to `max_count` rows of Table::kTrashExpiry, from `first_key` on.
+std::vector<Row<TrashKey>> ScanTrashByExpiry(Transaction& transaction, std::string first_key,
+                                             size_t max_count);
+
 // Call this before the entry `name` is removed. The caller stores `directory` and `inode`.
 void KeepInTrash(Operation& operation, Inode& directory, std::string_view name, Inode& inode);
 // Erases `record`. The caller stores or deletes its `inode`.

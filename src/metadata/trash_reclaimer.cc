@@ -5,168 +5,274 @@
 namespace fairfs {
 namespace {
 
-constexpr Duration kPassInterval = 1s;
+constexpr Duration kPollInterval = 100ms;
+// Passes for which no request waits take about a tenth of the time, because each may read all of the trash.
+constexpr int kPauseFactor = 9;
+constexpr Duration kMinPause = 1s;
+constexpr Duration kMaxPause = 1min;
 constexpr Duration kPageInterval = 1ms;
-constexpr size_t kPageSize = 128;
-// Trash may not use the last twentieth of the space, which repairs and migrations need.
-constexpr uint64_t kFreeSpaceDivisor = 20;
-// Each refusal discards a hundredth of the capacity.
-constexpr uint64_t kRefusalDivisor = 100;
-constexpr uint64_t kGrowthFactor = 4;
-// Other disks may have filled since a pass found nothing to discard.
-constexpr Duration kExhaustionValidity = 10s;
-// Steady removals elsewhere must not delay ENOSPC for ever.
-constexpr uint32_t kMaxExhaustedPassCount = 4;
-constexpr Duration kReportDelay = 2s;
-// A disk that is down confirms no deletion.
-constexpr Duration kMaxDeletionTime = 30s;
-constexpr size_t kMaxTrackedFileCount = 1024;
+constexpr size_t kKeysPerPage = 512;
+constexpr size_t kInodesPerPage = 128;
+constexpr size_t kMinCandidatesPerRound = 384;
+constexpr size_t kMaxDeletedFileCount = kMaxMeasuredFileCount - kMinCandidatesPerRound - kInodesPerPage;
+constexpr Duration kMeasurementTimeout = 10s;
+// A refusal frees this fraction of a disk beyond its demand, so that writers do not wait for each MiB.
+constexpr uint64_t kCapacityPerExtraByte = 100;
+// Bytes that remain for longer are in a stale copy, which only a later scan of the disk collects.
+constexpr Duration kMaxDeletionTime = 1min;
+// Clients repeat a request more often.
+constexpr Duration kRequestLifetime = 5s;
+constexpr size_t kMaxWaitingRequestCount = 65536;
 
-// A disk that is down or has not reported says nothing about the free space.
-std::optional<uint64_t> FindFreeBytes(const ClusterState& cluster, const DiskInfo& disk) {
-  const std::span<const PlacementDisk> statuses = cluster.disk_statuses();
-  return disk.IsPlaceable() && disk.id.value < statuses.size() ? statuses[disk.id.value].free_bytes
-                                                               : std::nullopt;
-}
-
-// Of the disks that have reported, halved because a file has about two copies.
-FileSystemUsage MeasureSpace(const ClusterState& cluster) {
-  FileSystemUsage space;
-  for (const DiskInfo& disk : cluster.map().disks) {
-    if (const std::optional<uint64_t> free_bytes = FindFreeBytes(cluster, disk)) {
-      space.capacity_bytes += disk.capacity_bytes / 2;
-      space.free_bytes += *free_bytes / 2;
-    }
-  }
-  return space;
-}
-
-// Whether the deletion of `file` may give space to a disk that is nearly full.
-bool MayUseFullDisk(Transaction& transaction, const ClusterState& cluster, FileId file) {
-  const Result<Inode> inode = LoadInode(transaction, file);
-  if (!inode || !inode->IsDormant()) return false;
-  const ClusterMap& map = cluster.map();
-  const auto is_full = [&](const DiskInfo& disk) {
-    const std::optional<uint64_t> free_bytes = FindFreeBytes(cluster, disk);
-    return free_bytes && (*free_bytes < disk.capacity_bytes / kFreeSpaceDivisor ||
-                          cluster.disk_statuses()[disk.id.value].IsFull());
-  };
-  // Chunks are spread over their whole pool.
-  const PoolId pool = GetCapacityPool(map, inode->pools);
-  if (inode->has_bases && std::ranges::any_of(map.disks, [&](const DiskInfo& disk) {
-        return disk.pool == pool && is_full(disk);
-      }))
-    return true;
-  auto groups = transaction.Get<std::vector<GroupId>>(MakeKey(Table::kFileGroups, file))
-                    .value_or(std::vector<GroupId>());
-  if (inode->first_segment) {
-    for (const StripeTarget& target : inode->first_segment->targets) groups.push_back(target.group);
-  }
-  return std::ranges::any_of(groups, [&](GroupId id) {
-    const GroupInfo* group = map.FindGroup(id);
-    return group != nullptr && std::ranges::any_of(group->members, [&](const GroupMember& member) {
-             return is_full(map.disks[member.disk.value]);
-           });
-  });
+bool ContainsFile(const MeasureFilesReply& reply, FileId file) {
+  return std::ranges::binary_search(reply.files, file, {}, &StoredFile::file);
 }
 
 }  // namespace
 
-TrashReclaimer::TrashReclaimer(SpeculativeState& state, const ClusterState& cluster)
-    : state_(state), cluster_(cluster) {
-  lifetime_.SchedulePeriodically(state_.executor(), kPassInterval, [this] { StartPass(); });
+TrashReclaimer::TrashReclaimer(SpeculativeState& state, Transport& transport, const ClusterState& cluster)
+    : state_(state), executor_(state.executor()), transport_(transport), cluster_(cluster) {
+  lifetime_.SchedulePeriodically(executor_, kPollInterval, [this] {
+    const TimePoint now = executor_.GetTime();
+    std::erase_if(waiting_requests_,
+                  [&](const auto& entry) { return now - entry.second.refusal_time > kRequestLifetime; });
+    RecordReports();
+    // Until the attachment, the administrator may still restore a later backup.
+    if (!pass_ && !cluster_.is_awaiting_attachment() && (has_demand_ || now >= next_pass_time_)) StartPass();
+  });
 }
 
-bool TrashReclaimer::ReclaimForRequest(Transaction& transaction) {
-  if (!IsSettled(transaction)) return true;
-  const Counters counters = LoadCounters(transaction);
-  const bool may_have_new_trash =
-      counters.last_trash_sequence != scanned_sequence_ && exhausted_pass_count_ < kMaxExhaustedPassCount;
-  const bool is_exhausted =
-      !may_have_new_trash && state_.executor().GetTime() < exhaustion_time_ + kExhaustionValidity;
-  has_refused_request_ = counters.trash_count != 0 && !is_exhausted;
-  return has_refused_request_;
+bool TrashReclaimer::ReclaimForRequest(Transaction& transaction, ClientId client, const SpaceDemand& demand) {
+  disks_.resize(cluster_.map().disks.size());
+  const bool has_trash = LoadCounters(transaction).trash_count != 0;
+  const std::tuple key(client, demand.file, demand.position);
+  const auto waiting = waiting_requests_.find(key);
+  const uint64_t first_pass =
+      waiting == waiting_requests_.end() ? pass_count_ + 1 : waiting->second.first_pass;
+  bool should_repeat = false;
+  for (const DiskId id : demand.disks) {
+    DiskState& disk = disks_[id.value];
+    const bool is_exhausted =
+        disk.exhausted_pass >= first_pass && disk.exhausted_free_bytes < demand.byte_count;
+    if (is_exhausted || (!has_trash && !disk.has_gained_space)) continue;
+    disk.demanded_bytes = std::max(disk.demanded_bytes, demand.byte_count);
+    should_repeat = has_demand_ = true;
+  }
+  if (!should_repeat) {
+    waiting_requests_.erase(key);
+  } else if (waiting != waiting_requests_.end() || waiting_requests_.size() < kMaxWaitingRequestCount) {
+    waiting_requests_[key] = {first_pass, executor_.GetTime()};
+  }
+  return should_repeat;
 }
 
-bool TrashReclaimer::IsSettled(Transaction& transaction) {
-  const TimePoint now = state_.executor().GetTime();
-  if (!deleted_files_.empty()) settle_time_ = now + kReportDelay;
-  if (now > deletion_time_ + kMaxDeletionTime) deleted_files_.clear();
-  while (!deleted_files_.empty() &&
-         !transaction.Get<DeletionRecord>(MakeKey(Table::kDeletion, deleted_files_.back())) &&
-         !transaction.IsAborted())
-    deleted_files_.pop_back();
-  return needed_bytes_ == 0 && now >= settle_time_;
+void TrashReclaimer::RecordReports() {
+  disks_.resize(cluster_.map().disks.size());
+  for (const DiskInfo& info : cluster_.map().disks) {
+    DiskState& disk = disks_[info.id.value];
+    const DiskReport* report = cluster_.monitor().FindReport(info);
+    // The report of a failed disk shows no free space.
+    if (report == nullptr || !report->failure.empty()) continue;
+    if (report->free_bytes >= kFirstSegmentSize || report->free_bytes != disk.reported_free_bytes)
+      disk.scanned_sequence = 0;
+    disk.reported_free_bytes = report->free_bytes;
+  }
+}
+
+std::vector<DiskSpace> TrashReclaimer::ListDiskSpaces() const {
+  std::vector<DiskSpace> spaces;
+  spaces.reserve(disks_.size());
+  for (size_t index = 0; index < disks_.size(); ++index) {
+    const std::optional<uint64_t>& free_bytes = disks_[index].reported_free_bytes;
+    spaces.push_back({free_bytes, !pass_ && free_bytes && cluster_.map().disks[index].is_up});
+  }
+  if (!pass_) return spaces;
+  for (const auto& [disk, target] : pass_->targets) {
+    if (target.free_bytes) spaces[disk.value] = {target.free_bytes, /*is_online=*/true};
+  }
+  return spaces;
 }
 
 void TrashReclaimer::StartPass() {
-  // Until then, the administrator may still restore a later backup.
-  if (is_pass_running_ || cluster_.is_awaiting_attachment()) return;
+  next_pass_time_ = executor_.GetTime() + kMinPause;
   Transaction transaction(state_);
-  const bool is_settled = IsSettled(transaction);
-  const bool has_refused_request = std::exchange(has_refused_request_, false);
   const Counters counters = LoadCounters(transaction);
-  if (counters.trash_count == 0) return;
-  if (is_settled) {
-    const FileSystemUsage space = MeasureSpace(cluster_);
-    const uint64_t min_free_bytes = space.capacity_bytes / kFreeSpaceDivisor;
-    const uint64_t missing_bytes = min_free_bytes - std::min(min_free_bytes, space.free_bytes);
-    if (std::exchange(is_selective_, missing_bytes == 0) != (missing_bytes == 0)) previous_needed_bytes_ = 0;
-    const uint64_t byte_count =
-        std::max(missing_bytes, has_refused_request ? space.capacity_bytes / kRefusalDivisor : 0);
-    // Sparse files free less than their size, so the amount grows while the passes gain under half of theirs.
-    const bool has_gained = space.free_bytes >= previous_free_bytes_ + previous_needed_bytes_ / 2;
-    needed_bytes_ =
-        byte_count == 0 || has_gained
-            ? byte_count
-            : std::max(byte_count, std::min(previous_needed_bytes_, kMaxFileSize) * kGrowthFactor);
-    previous_needed_bytes_ = needed_bytes_;
-    previous_free_bytes_ = space.free_bytes;
-    if (needed_bytes_ != 0) {
-      scanned_sequence_ = counters.last_trash_sequence;
-      if (state_.executor().GetTime() >= exhaustion_time_ + kExhaustionValidity) exhausted_pass_count_ = 0;
-      exhaustion_time_ = TimePoint::min();
-    }
+  if (counters.trash_count == 0 && !has_demand_) return;
+  Pass pass{.start_time = executor_.GetTime(),
+            .has_demand = std::exchange(has_demand_, false),
+            .skipped_sequence = counters.last_trash_sequence,
+            .scanned_sequence = counters.last_trash_sequence};
+  for (const auto& [pool, byte_count] : ComputePoolDeficits(cluster_.map(), ListDiskSpaces()))
+    pass.pools.insert(pool);
+  const std::vector<uint64_t> repair_bytes = ComputeRepairBytes(cluster_.map(), cluster_.monitor());
+  for (const DiskInfo& info : cluster_.map().disks) {
+    DiskState& disk = disks_[info.id.value];
+    uint64_t needed_bytes = std::exchange(disk.demanded_bytes, 0);
+    if (needed_bytes != 0) needed_bytes += info.capacity_bytes / kCapacityPerExtraByte;
+    if (!info.is_up) continue;
+    needed_bytes = std::max(needed_bytes, repair_bytes[info.id.value]);
+    if (needed_bytes == 0 && (!info.IsPlaceable() || !pass.pools.contains(info.pool))) continue;
+    pass.targets[info.id] = {needed_bytes};
+    if (repair_bytes[info.id.value] != 0) disk.scanned_sequence = 0;  // Repairs add bytes to a full disk.
+    pass.skipped_sequence = std::min(pass.skipped_sequence, disk.scanned_sequence);
   }
-  is_pass_running_ = true;
-  DiscardPage(MakeKey(Table::kTrashExpiry));
+  if (pass.targets.empty()) return;
+  if (pass.skipped_sequence != counters.last_trash_sequence) pass.next_key = MakeKey(Table::kTrashExpiry);
+  ++pass_count_;
+  pass_ = std::move(pass);
+  CollectCandidates();
 }
 
-void TrashReclaimer::DiscardPage(std::string first_key) {
+void TrashReclaimer::CollectCandidates() {
+  Pass& pass = *pass_;
+  if (has_demand_ && !pass.has_demand) return FinishPass(/*has_scanned_all=*/false);
+  if (!pass.next_key || pass.candidates.size() >= kMinCandidatesPerRound) return MeasureTargets();
   Transaction transaction(state_);
-  const auto rows = transaction.Scan<TrashKey>(
-      {std::move(first_key), MakePrefixRange(MakeKey(Table::kTrashExpiry)).end}, kPageSize);
+  const auto rows = ScanTrashByExpiry(transaction, *pass.next_key, kKeysPerPage);
   size_t count = 0;
-  for (; count < rows.size(); ++count) {
-    const std::optional<TrashRecord> record = transaction.Get<TrashRecord>(MakeTrashKey(rows[count].record));
-    if (!record || (needed_bytes_ == 0 && record->expiry_time > transaction.time())) break;
-    if (is_selective_ && record->expiry_time > transaction.time() &&
-        !MayUseFullDisk(transaction, cluster_, record->file))
-      continue;
-    const std::optional<Inode> inode = DiscardTrash(transaction, *record);
+  for (size_t inode_count = 0; count < rows.size() && inode_count < kInodesPerPage; ++count) {
+    const TrashKey& key = rows[count].record;
+    if (key.sequence <= pass.skipped_sequence) continue;
+    ++inode_count;
+    const std::optional<TrashRecord> record = transaction.Get<TrashRecord>(MakeTrashKey(key));
+    if (!record) continue;
+    const Result<Inode> inode = LoadInode(transaction, record->file);
     if (!inode || inode->attributes.type != FileType::kRegular) continue;
-    needed_bytes_ -= std::min(needed_bytes_, inode->attributes.size);
-    if (deleted_files_.size() == kMaxTrackedFileCount) deleted_files_.erase(deleted_files_.begin());
-    deleted_files_.push_back(inode->GetId());
-    deletion_time_ = state_.executor().GetTime();
-  }
-  if (!transaction.IsAborted()) transaction.Submit();
-  if (count < kPageSize || transaction.IsAborted()) {
-    if (std::exchange(needed_bytes_, 0) != 0) {
-      exhaustion_time_ = state_.executor().GetTime();
-      ++exhausted_pass_count_;
-      previous_needed_bytes_ = 0;
+    if (inode->IsDormant()) {
+      pass.candidates.push_back({key, record->file, inode->has_bases});
+    } else {
+      // It has a handle or another name, and may lose that without a new entry.
+      pass.scanned_sequence = std::min(pass.scanned_sequence, key.sequence - 1);
     }
-    is_pass_running_ = false;
-    return;
   }
+  if (transaction.IsAborted()) return FinishPass(/*has_scanned_all=*/false);
+  if (count == rows.size() && count < kKeysPerPage) {
+    pass.next_key.reset();
+  } else {
+    pass.next_key = rows[count - 1].key + '\0';
+  }
+  executor_.ScheduleAfter(kPageInterval, lifetime_.Guard([this] { CollectCandidates(); }));
+}
+
+void TrashReclaimer::MeasureTargets() {
+  Pass& pass = *pass_;
+  const bool is_lagging = std::ranges::any_of(pass.targets, [&](const auto& entry) {
+    return disks_[entry.first.value].deleted_files.size() > kMaxDeletedFileCount;
+  });
+  // The round then only finds out which deletions have ended, and the candidates wait for the next pass.
+  const std::span<const Candidate> candidates(pass.candidates.data(),
+                                              is_lagging ? 0 : pass.candidates.size());
+  pass.request_count = pass.targets.size();
+  for (auto& [id, target] : pass.targets) {
+    target.free_bytes.reset();
+    DiskState& disk = disks_[id.value];
+    if (executor_.GetTime() - disk.deletion_time > kMaxDeletionTime) disk.deleted_files.clear();
+    if (disk.deleted_files.empty()) disk.has_deleted_chunks = false;
+    MeasureFilesRequest request{id, cluster_.map().GetIdentity(), disk.deleted_files,
+                                disk.has_deleted_chunks};
+    for (const Candidate& candidate : candidates) {
+      request.files.push_back(candidate.file);
+      request.may_have_chunks |= candidate.has_bases;
+    }
+    SendRequest(transport_, cluster_.map().disks[id.value].address, request, kMeasurementTimeout,
+                lifetime_.Guard([this, id = id, is_lagging](const Result<MeasureFilesReply>& reply) {
+                  if (reply) RecordMeasurement(id, *reply);
+                  if (--pass_->request_count != 0) return;
+                  executor_.Post(lifetime_.Guard([this, is_lagging] {
+                    is_lagging ? FinishPass(/*has_scanned_all=*/false) : DiscardCandidates();
+                  }));
+                }));
+  }
+}
+
+void TrashReclaimer::RecordMeasurement(DiskId disk, const MeasureFilesReply& reply) {
+  std::vector<FileId>& deleted_files = disks_[disk.value].deleted_files;
+  std::erase_if(deleted_files, [&](FileId file) { return !ContainsFile(reply, file); });
+  std::ranges::sort(deleted_files);
+  uint64_t free_bytes = reply.free_bytes;
+  for (const auto& [file, byte_count] : reply.files) {
+    if (std::ranges::binary_search(deleted_files, file)) {
+      free_bytes += byte_count;
+    } else {
+      pass_->stored_bytes[file].emplace_back(disk, byte_count);
+    }
+  }
+  pass_->targets.at(disk).free_bytes = free_bytes;
+}
+
+void TrashReclaimer::DiscardCandidates() {
+  Pass& pass = *pass_;
+  const ClusterMap& map = cluster_.map();
+  std::map<PoolId, uint64_t> deficits = ComputePoolDeficits(map, ListDiskSpaces());
+  std::erase_if(deficits, [&](const auto& entry) { return !pass.pools.contains(entry.first); });
+  const auto lacks_space = [&](const std::pair<DiskId, uint64_t>& entry) {
+    const DiskInfo& disk = map.disks[entry.first.value];
+    const Target& target = pass.targets.at(disk.id);
+    return target.free_bytes < target.needed_bytes ||
+           (deficits.contains(disk.pool) && target.free_bytes < GetReserveBytes(disk));
+  };
+  Transaction transaction(state_);
+  for (const Candidate& candidate : pass.candidates) {
+    const auto stored = pass.stored_bytes.find(candidate.file);
+    if (stored == pass.stored_bytes.end() || std::ranges::none_of(stored->second, lacks_space)) continue;
+    // The entry may have expired, or the file may have been restored, during the measurement.
+    const std::optional<TrashRecord> record = transaction.Get<TrashRecord>(MakeTrashKey(candidate.key));
+    const Result<Inode> inode = LoadInode(transaction, candidate.file);
+    if (inode && (!record || !inode->IsDormant() || !DiscardTrash(transaction, *record))) continue;
+    for (const auto& [id, byte_count] : std::exchange(stored->second, {})) {
+      std::optional<uint64_t>& free_bytes = pass.targets.at(id).free_bytes;
+      free_bytes = free_bytes.value_or(0) + byte_count;
+      DiskState& disk = disks_[id.value];
+      disk.deleted_files.push_back(candidate.file);
+      disk.has_deleted_chunks |= candidate.has_bases;
+      disk.deletion_time = executor_.GetTime();
+      disk.has_gained_space = true;
+      const auto deficit = deficits.find(map.disks[id.value].pool);
+      if (deficit == deficits.end()) continue;
+      deficit->second -= std::min(deficit->second, byte_count);
+      if (deficit->second == 0) deficits.erase(deficit);
+    }
+  }
+  pass.candidates.clear();
+  pass.stored_bytes.clear();
+  if (transaction.IsAborted()) return FinishPass(/*has_scanned_all=*/false);
+  transaction.Submit();
+  if (!DropSatisfiedTargets(deficits) || !pass.next_key)
+    return FinishPass(/*has_scanned_all=*/!pass.next_key);
   state_.WaitUntilConfirmed(
-      transaction.required_batch(),
-      lifetime_.Guard([this, next_key = rows.back().key + '\0'](const Result<void>& confirmed) {
+      transaction.required_batch(), lifetime_.Guard([this](const Result<void>& confirmed) {
         if (confirmed)
-          state_.executor().ScheduleAfter(kPageInterval,
-                                          lifetime_.Guard([this, next_key] { DiscardPage(next_key); }));
+          executor_.ScheduleAfter(kPageInterval, lifetime_.Guard([this] { CollectCandidates(); }));
       }));
+}
+
+bool TrashReclaimer::DropSatisfiedTargets(const std::map<PoolId, uint64_t>& deficits) {
+  Pass& pass = *pass_;
+  std::erase_if(pass.pools, [&](PoolId pool) { return !deficits.contains(pool); });
+  for (auto& [id, target] : pass.targets) {
+    if (target.free_bytes >= target.needed_bytes) target.needed_bytes = 0;
+  }
+  std::erase_if(pass.targets, [&](const auto& entry) {
+    const auto& [id, target] = entry;
+    return !target.free_bytes ||
+           (target.needed_bytes == 0 && !pass.pools.contains(cluster_.map().disks[id.value].pool));
+  });
+  return !pass.targets.empty();
+}
+
+void TrashReclaimer::FinishPass(bool has_scanned_all) {
+  const Pass pass = *std::exchange(pass_, std::nullopt);
+  const TimePoint now = executor_.GetTime();
+  next_pass_time_ = now + std::clamp<Duration>(kPauseFactor * (now - pass.start_time), kMinPause, kMaxPause);
+  if (!has_scanned_all) return;
+  for (const auto& [id, target] : pass.targets) {
+    DiskState& disk = disks_[id.value];
+    if (target.needed_bytes == 0 || !disk.deleted_files.empty()) continue;
+    disk.scanned_sequence = pass.scanned_sequence;
+    disk.exhausted_pass = pass_count_;
+    disk.exhausted_free_bytes = target.free_bytes.value_or(0);
+    disk.has_gained_space = disk.exhausted_free_bytes > disk.reported_free_bytes;
+  }
 }
 
 }  // namespace fairfs

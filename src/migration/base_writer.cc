@@ -23,7 +23,8 @@ auto AwaitLoop(size_t count, size_t concurrency, const Step& step) {
 }  // namespace
 
 BaseWriter::BaseWriter(WorkerContext& context, SegmentReader& reader, const AttemptRecord& attempt,
-                       std::vector<DiskId> chunk_disks, uint64_t stream, uint64_t& encoded_bytes)
+                       std::vector<DiskId> chunk_disks, uint64_t stream, bool may_reclaim_trash,
+                       uint64_t& encoded_bytes)
     : context_(context),
       reader_(reader),
       map_(attempt.base),
@@ -32,7 +33,7 @@ BaseWriter::BaseWriter(WorkerContext& context, SegmentReader& reader, const Atte
   for (const auto& [id, length] : map_.ListChunks()) {
     auto upload =
         std::make_unique<ChunkUpload>(context, reader.job_resources().source, chunk_disks.at(chunks_.size()),
-                                      DescribeChunk(attempt, id), length, stream);
+                                      DescribeChunk(attempt, id), length, stream, may_reclaim_trash);
     chunks_.push_back({id, length, std::move(upload)});
   }
 }

@@ -12,7 +12,8 @@ class BaseWriter {
  public:
   // `chunk_disks` is parallel to BaseMap::ListChunks. Adds to `encoded_bytes` as it goes.
   BaseWriter(WorkerContext& context, SegmentReader& reader, const AttemptRecord& attempt,
-             std::vector<DiskId> chunk_disks, uint64_t stream, uint64_t& encoded_bytes);
+             std::vector<DiskId> chunk_disks, uint64_t stream, bool may_reclaim_trash,
+             uint64_t& encoded_bytes);
 
   // Returns CommitAttemptRequest::incarnations once every chunk is durable.
   Coroutine WriteChunks(Callback<std::vector<uint64_t>> done);

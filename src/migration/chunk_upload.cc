@@ -2,6 +2,8 @@
 
 #include "common/backoff.h"
 #include "common/concurrent_loop.h"
+#include "protocol/space_messages.h"
+#include "protocol/timings.h"
 
 namespace fairfs {
 namespace {
@@ -9,13 +11,15 @@ namespace {
 constexpr Duration kRequestTimeout = 4s;
 static_assert(kRequestTimeout >= 2 * kMaxUploadGrantWait);
 constexpr uint32_t kMaxTryCount = 4;
+constexpr uint32_t kMaxReclaimCount = 16;  // Others may take the space each time.
 constexpr Duration kFirstRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 2s;
 
 }  // namespace
 
 ChunkUpload::ChunkUpload(WorkerContext& context, RequestSource& source, DiskId disk,
-                         ChunkDescription description, uint64_t length, uint64_t stream)
+                         ChunkDescription description, uint64_t length, uint64_t stream,
+                         bool may_reclaim_trash)
     : context_(context),
       source_(source),
       creation_{.target = {disk, context.executor().GenerateRandom()},
@@ -23,6 +27,7 @@ ChunkUpload::ChunkUpload(WorkerContext& context, RequestSource& source, DiskId d
                 .description = description,
                 .job = description.job,
                 .stream = stream},
+      may_reclaim_trash_(may_reclaim_trash),
       missing_bytes_(length) {}
 
 template <typename Request>
@@ -50,9 +55,22 @@ Coroutine ChunkUpload::Call(const Request& request, Buffer payload, ReplyCallbac
 }
 
 Coroutine ChunkUpload::Create(Callback<void> done) {
-  const auto reply = co_await AwaitCallback<WithPayload<EmptyReply>>(
-      [&](auto resume) { Call(creation_, Buffer(), std::move(resume)); });
-  done(reply ? Result<void>() : ForwardError(reply));
+  const ReclaimSpaceRequest reclaim{.disk = creation_.target.disk,
+                                    .byte_count = missing_bytes_,
+                                    .file = creation_.description.file,
+                                    .upload_id = creation_.target.upload_id};
+  for (uint32_t reclaim_count = 0;; ++reclaim_count) {
+    const auto reply = co_await AwaitCallback<WithPayload<EmptyReply>>(
+        [&](auto resume) { Call(creation_, Buffer(), std::move(resume)); });
+    if (reply) co_return done({});
+    if (reply.error().code != ErrorCode::kNoSpace || !may_reclaim_trash_) co_return done(ForwardError(reply));
+    // The leader must first hear of the space that the other chunks have taken.
+    co_await context_.Sleep(kHeartbeatInterval);
+    const Result<EmptyReply> reclaimed = co_await context_.AwaitLeader(reclaim);
+    if (!reclaimed && reclaimed.error().code == ErrorCode::kNoSpace) co_return done(ForwardError(reply));
+    if (!reclaimed || reclaim_count == kMaxReclaimCount)
+      co_return done(MakeError(ErrorCode::kUnavailable, "{}", reply.error().message));
+  }
 }
 
 Coroutine ChunkUpload::WritePieces(uint64_t offset, std::vector<CodedPiece> pieces, Callback<void> done) {

@@ -11,7 +11,7 @@ namespace fairfs {
 class ChunkUpload {
  public:
   ChunkUpload(WorkerContext& context, RequestSource& source, DiskId disk, ChunkDescription description,
-              uint64_t length, uint64_t stream);
+              uint64_t length, uint64_t stream, bool may_reclaim_trash);
 
   Coroutine Create(Callback<void> done);
   // Sends consecutive pieces together, so that the disk writes them without a seek.
@@ -32,6 +32,7 @@ class ChunkUpload {
   WorkerContext& context_;
   RequestSource& source_;
   const CreateChunkRequest creation_;
+  const bool may_reclaim_trash_;
   uint64_t missing_bytes_;
   std::optional<Result<void>> seal_result_;
   // In the frame of Seal. The waiter owns this object, so as a member it would leak at shutdown.

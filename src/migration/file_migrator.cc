@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kSlotsPerServer = 4;
 constexpr size_t kMaxSegmentsInProgress = 4096;  // Of one file.
 constexpr uint32_t kMaxNoSpaceCount = 10;
+// The earlier attempts look for code sets that have space without the deletion of trash.
+constexpr uint32_t kMinReclaimFailureCount = 5;
 constexpr Duration kRequestTimeout = 4s;
 constexpr Duration kRefreshInterval = 2s;
 constexpr Duration kAvoidanceTime = 10s;  // Of a server that has not answered.
@@ -69,6 +71,7 @@ Coroutine FileMigrator::MigrateSegment(MigrateSegmentRequest request, Callback<v
     if (result && server == nullptr) result = MakeError(ErrorCode::kUnavailable, "no storage server is up");
     if (result) {
       request.command_id = executor_.GenerateRandom();
+      request.may_reclaim_trash = failure_count >= kMinReclaimFailureCount;
       result = co_await AwaitCallback<void>(
           [&](auto resume) { RunCommand(*server, request, progress_time, std::move(resume)); });
     }

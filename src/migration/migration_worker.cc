@@ -22,7 +22,7 @@ class Worker final : public MigrationWorker {
         return done(MakeError(ErrorCode::kWouldBlock, "storage server {} is migrating {} segments",
                               context_.options().server, running_command_count_));
       }
-      StartCommand(key);
+      StartCommand(key, request.may_reclaim_trash);
     }
     Command& command = commands_.at(key);
     SendReply(command);
@@ -42,10 +42,11 @@ class Worker final : public MigrationWorker {
     TimerId reply_timer = 0;
   };
 
-  void StartCommand(const CommandKey& key) {
+  void StartCommand(const CommandKey& key, bool may_reclaim_trash) {
     Command& command = commands_[key];
     ++running_command_count_;
-    command.migration = std::make_unique<SegmentMigration>(context_, key.first, Thoroughness::kAllBases);
+    command.migration =
+        std::make_unique<SegmentMigration>(context_, key.first, Thoroughness::kAllBases, may_reclaim_trash);
     command.migration->Run([this, key, &command](const Result<void>& result) {
       --running_command_count_;
       const MigrateSegmentReply reply{/*is_complete=*/true, command.migration->encoded_bytes()};

@@ -15,8 +15,12 @@ constexpr uint64_t kMinStreamBytesPerDisk = 256 * kMiB;
 
 }  // namespace
 
-SegmentMigration::SegmentMigration(WorkerContext& context, SegmentId segment, Thoroughness thoroughness)
-    : context_(context), claim_{segment, context.executor().GenerateRandom()}, thoroughness_(thoroughness) {}
+SegmentMigration::SegmentMigration(WorkerContext& context, SegmentId segment, Thoroughness thoroughness,
+                                   bool may_reclaim_trash)
+    : context_(context),
+      claim_{segment, context.executor().GenerateRandom()},
+      thoroughness_(thoroughness),
+      may_reclaim_trash_(may_reclaim_trash) {}
 
 Coroutine SegmentMigration::Run(Callback<void> done) {
   const ClaimSegmentRequest request{.claim = claim_};
@@ -133,7 +137,7 @@ Coroutine SegmentMigration::MigrateRange(RangeSnapshot snapshot, Callback<void> 
   attempt->base = *logged;
   attempt_ = logged->id;
   BaseWriter writer(context_, *reader_, *attempt, std::move(disks), ChooseStream(attempt->base),
-                    encoded_bytes_);
+                    may_reclaim_trash_, encoded_bytes_);
   Result<std::vector<uint64_t>> incarnations = co_await AwaitCallback<std::vector<uint64_t>>(
       [&](auto resume) { writer.WriteChunks(std::move(resume)); });
   if (!incarnations) co_return done(ForwardError(incarnations));

@@ -9,7 +9,8 @@ namespace fairfs {
 // Must outlive its operation, or be destroyed after the executor has stopped.
 class SegmentMigration {
  public:
-  SegmentMigration(WorkerContext& context, SegmentId segment, Thoroughness thoroughness);
+  SegmentMigration(WorkerContext& context, SegmentId segment, Thoroughness thoroughness,
+                   bool may_reclaim_trash = false);
 
   // Succeeds once the chosen ranges are in bases and the groups have dropped them, or if the segment does not
   // exist. After a retryable error, another migration may succeed. `done` runs in a later task, and may
@@ -29,6 +30,7 @@ class SegmentMigration {
   WorkerContext& context_;
   const SegmentClaim claim_;
   const Thoroughness thoroughness_;
+  const bool may_reclaim_trash_;
   ClaimedSegment segment_;
   std::optional<SegmentReader> reader_;
   BaseId attempt_;  // Zero unless one is being written.

@@ -232,13 +232,15 @@ struct GetSegmentsRequest {
 // units off full disks, and returns its layout, with which the client tries again. Returns kNoSpace if the
 // unit cannot move. Needs a writable handle.
 struct MoveSegmentRequest {
+  static constexpr size_t kRequiredFieldCount = 5;
   FAIRFS_METADATA_REQUEST(580, FileView, false, kOpenFile);
 
   RequestContext context;
   FileId file;
   HandleId handle = 0;
   uint64_t offset = 0;
-  uint64_t generation = 0;  // Of the refused write.
+  uint64_t generation = 0;     // Of the refused write.
+  bool is_persistent = false;  // It has been refused for so long that the disks' reports must explain that.
 };
 
 // For size queries: returns up to `count` allocated segments with indexes below `end_index`, last first,

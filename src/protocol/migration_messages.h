@@ -109,6 +109,7 @@ struct MigrateSegmentReply {
 // Makes the storage server migrate a segment. It answers within about a second, and the client repeats the
 // request until the reply is complete. Sent to any shard.
 struct MigrateSegmentRequest {
+  static constexpr size_t kRequiredFieldCount = 3;
   static constexpr MessageType kType = 720;
   static constexpr Access kAccess = Access::kAnyPeer;
   using Reply = MigrateSegmentReply;
@@ -116,6 +117,7 @@ struct MigrateSegmentRequest {
   SegmentId segment;
   uint64_t command_id = 0;  // Random, and the same in each repetition.
   Capability capability;
+  bool may_reclaim_trash = false;  // On a disk that refuses a chunk for lack of space.
 };
 
 }  // namespace fairfs

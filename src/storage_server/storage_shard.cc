@@ -5,6 +5,7 @@
 #include "replication/copy_source.h"
 #include "replication/repair.h"
 #include "security/handshake.h"
+#include "storage_server/file_measurer.h"
 
 namespace fairfs {
 namespace {
@@ -499,6 +500,15 @@ void StorageShard::RegisterDiskHandlers() {
         if (!disk) return done(ForwardError(disk));
         const DiskContext& context = (*disk)->replicas()->context();
         done(ListGrowingObjectsReply{context.growth.ListObjects(context.GetStore(), executor_.GetTime())});
+      });
+  dispatcher_.Register<MeasureFilesRequest>(
+      [this](const Peer&, MeasureFilesRequest request, Callback<MeasureFilesReply> done) {
+        const Result<ServedDisk*> disk = FindDisk(request.disk);
+        if (!disk) return done(ForwardError(disk));
+        if (const Result<void> checked = CheckSenderIdentity(map(), request.file_system); !checked)
+          return done(ForwardError(checked));
+        DiskContext& context = (*disk)->replicas()->context();
+        MeasureFiles(context.executor, context.GetStore(), std::move(request), std::move(done));
       });
   dispatcher_.Register<DeleteFilesRequest>(
       [this](const Peer&, DeleteFilesRequest request, Callback<EmptyReply> done) {

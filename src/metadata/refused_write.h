@@ -1,0 +1,13 @@
+// Decides what follows when a storage server has refused a write with kNoSpace.
+#pragma once
+
+#include "metadata/operation.h"
+
+namespace fairfs {
+
+// Succeeds if the client should repeat the write, perhaps after a move that this has started. Fails with
+// kUnavailable if it should wait, and with kNoSpace and a SpaceDemand if only a deletion can help.
+Result<void> ResolveRefusedWrite(Operation& operation, const Inode& inode, const SegmentLayout& layout,
+                                 const MoveSegmentRequest& request);
+
+}  // namespace fairfs
