@@ -4,6 +4,8 @@
 #include <set>
 #include <thread>
 
+#include "admin/stripe_health.h"
+#include "admin/stripe_prober.h"
 #include "erasure/set_health.h"
 #include "protocol/chunk_repair_messages.h"
 
@@ -32,6 +34,10 @@ class ChunkChecker {
     }
     RepairMembers();
     VerifyRepairs();
+    ProbeCommittedBases();
+    for (const auto& [file, base] : lost_bases_)
+      report_.problems.push_back(fmt::format("base {} of inode {} has too few intact chunks", base, file));
+    std::ranges::move(ListPlacementProblems(map_), std::back_inserter(report_.problems));
   }
 
  private:
@@ -139,7 +145,6 @@ class ChunkChecker {
       report_.problems.push_back(
           fmt::format("{} code sets have a member that is offline or being rebuilt", degraded_count));
     const auto replies = CallDisks(requests);
-    std::set<std::pair<FileId, BaseId>> lost_bases;
     for (size_t index = 0; index < requests.size(); ++index) {
       const auto& [disk, id] = requests[index];
       if (!replies[index]) {
@@ -148,13 +153,45 @@ class ChunkChecker {
         continue;
       }
       for (const LostChunk& chunk : replies[index]->lost_chunks) {
-        lost_bases.emplace(chunk.file, chunk.base);
+        lost_bases_.emplace(chunk.file, chunk.base);
         damaged_chunks_.erase({id.set, chunk.base, id.index});
       }
       rebuilt_counts_[id] = replies[index]->repaired_count;
     }
-    for (const auto& [file, base] : lost_bases)
-      report_.problems.push_back(fmt::format("base {} of inode {} has too few intact chunks", base, file));
+  }
+
+  // Repeats the request across a change of the leader.
+  Result<ListBasesReply> ListBases(BaseId first_base) {
+    for (const TimePoint deadline = std::chrono::steady_clock::now() + kRetryTimeout;; RefreshMap()) {
+      Result<ListBasesReply> page = client_.SendToLeader(ListBasesRequest{map_.GetIdentity(), first_base});
+      if (page || ClassifyError(page.error().code) == ErrorClass::kPermanent ||
+          std::chrono::steady_clock::now() >= deadline)
+        return page;
+      std::this_thread::sleep_for(kHeartbeatInterval);
+    }
+  }
+
+  void ProbeCommittedBases() {
+    StripeProber prober(client_);
+    RefreshMap();
+    for (std::optional<BaseId> next_base = BaseId(); next_base;) {
+      Result<ListBasesReply> page = ListBases(*next_base);
+      if (!page) return report_.problems.push_back("cannot list the bases: " + page.error().message);
+      next_base = page->next_base;
+      std::vector<BaseRecord> bases;
+      std::map<BaseId, FileId> files;
+      for (ChunkDescription& description : page->bases) {
+        files[description.base.id] = description.file;
+        bases.push_back(std::move(description.base));
+      }
+      const std::set<BaseId> suspected_bases = prober.FindUndecodableBases(map_, bases);
+      if (suspected_bases.empty()) continue;
+      std::erase_if(bases, [&](const BaseRecord& base) { return !suspected_bases.contains(base.id); });
+      RefreshMap();
+      for (const BaseId base : prober.FindUndecodableBases(map_, bases)) {
+        if (!IsDeleted(base)) lost_bases_.emplace(files.at(base), base);
+      }
+    }
   }
 
   // A disk may have rebuilt a damaged chunk before it was asked to, or may have forgotten the damage.
@@ -195,6 +232,7 @@ class ChunkChecker {
   CheckReport& report_;
   ClusterMap map_;
   std::set<DiskId> failed_disks_;
+  std::set<std::pair<FileId, BaseId>> lost_bases_;
   std::map<ChunkId, DiskId> damaged_chunks_;
   std::map<MemberId, uint64_t> rebuilt_counts_;
 };

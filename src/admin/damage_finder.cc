@@ -12,7 +12,6 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kConnectTimeout = 15s;
-constexpr Duration kInspectionTimeout = 30s;
 constexpr Duration kMapRefreshInterval = 1s;
 constexpr Duration kRepairTimeout = 10min;
 constexpr Duration kRetryTimeout = 30s;  // Longer than the leader takes to mark a dead server as down.
@@ -128,35 +127,7 @@ bool DamageFinder::UsesUnavailableGroup(const SegmentLayout& layout, ByteRange r
 }
 
 bool DamageFinder::HasUndecodableStripe(const BaseRecord& base) {
-  if (lost_bases_.contains(base.id)) return true;
-  std::map<CodeSetId, std::vector<ChunkId>> doubtful_chunks;
-  for (const auto& [id, length] : BaseMap(base).ListChunks()) {
-    const CodeSet* set = FindCodeSet(map_, id.set);
-    if (set == nullptr) return true;
-    // `lost_bases_` has only the stripes of which a chunk remains, so it covers the sets that kept their
-    // members.
-    if (CountUnavailableMembers(map_, *set) > base.code.parity_count ||
-        set->membership_version > base.sets.table_version)
-      doubtful_chunks[id.set].push_back(id);
-  }
-  for (const auto& [set, chunks] : doubtful_chunks) {
-    std::vector<std::pair<Address, ListChunksRequest>> calls;
-    for (const ChunkId& id : chunks) {
-      for (const DiskId disk : FindCodeSet(map_, set)->members.at(id.member_index).ListHolders()) {
-        if (map_.disks[disk.value].is_up)
-          calls.emplace_back(map_.disks[disk.value].address, ListChunksRequest{disk, id, /*max_count=*/1});
-      }
-    }
-    std::set<ChunkId> present;
-    const std::vector<Result<ListChunksReply>> replies = client_.CallShards(calls, kInspectionTimeout);
-    for (size_t index = 0; index < calls.size(); ++index) {
-      if (!replies[index] || replies[index]->chunks.empty()) continue;
-      const ChunkSummary& chunk = replies[index]->chunks.front();
-      if (chunk.id == calls[index].second.first && chunk.IsWhole()) present.insert(chunk.id);
-    }
-    if (chunks.size() - present.size() > base.code.parity_count) return true;
-  }
-  return false;
+  return lost_bases_.contains(base.id) || !prober_.FindUndecodableBases(map_, {&base, 1}).empty();
 }
 
 }  // namespace fairfs

@@ -4,8 +4,7 @@
 #include <map>
 #include <set>
 
-#include "cluster/admin_client.h"
-#include "protocol/base.h"
+#include "admin/stripe_prober.h"
 
 namespace fairfs {
 
@@ -18,7 +17,8 @@ class DamageFinder {
   Result<bool> IsDamaged(FileId file);
 
  private:
-  DamageFinder(AdminClient& client, ClusterMap map) : client_(client), map_(std::move(map)) {}
+  DamageFinder(AdminClient& client, ClusterMap map)
+      : client_(client), prober_(client), map_(std::move(map)) {}
 
   Result<void> InspectGroups();
   Result<void> FindDamagedObjects(const GroupInfo& group);
@@ -28,6 +28,7 @@ class DamageFinder {
   bool HasUndecodableStripe(const BaseRecord& base);
 
   AdminClient& client_;
+  StripeProber prober_;
   ClusterMap map_;
   TimePoint map_time_;
   std::set<GroupId> unavailable_groups_;

@@ -2,6 +2,8 @@
 
 #include "common/parse.h"
 #include "erasure/set_health.h"
+#include "erasure/set_placement.h"
+#include "protocol/pools.h"
 #include "replication/attachment.h"
 
 namespace fairfs {
@@ -14,6 +16,35 @@ std::string DescribeChunkListing(const ClusterMap& map) {
       "them, "
       "or run `fairfs metadata attach --force` if they are permanently lost",
       fmt::join(disks, ", "));
+}
+
+std::vector<std::string> ListPlacementProblems(const ClusterMap& map) {
+  std::vector<std::string> problems;
+  for (const CodeSetTable& table : map.code_tables) {
+    if (!table.is_used) continue;
+    const std::string code = FormatErasureCode(table.code);
+    size_t misplaced_count = 0;
+    size_t exposed_count = 0;
+    for (const CodeSet& set : table.sets) {
+      const uint32_t count = GetMaxMembersPerDomain(map, set, HolderFilter::kCurrentAndUp);
+      misplaced_count += count > 1;
+      exposed_count += count > table.code.parity_count;
+    }
+    if (misplaced_count != 0) {
+      problems.push_back(fmt::format(
+          "{} code sets with the code {} have several chunks in one failure domain, and {} of them "
+          "would not survive its failure",
+          misplaced_count, code, exposed_count));
+    }
+    const std::vector<PoolId> pools = ListTablePools(map, table, ListMemberDisks(table));
+    if (const size_t count = CountActiveDomains(map, pools); count < table.code.GetWidth()) {
+      problems.push_back(fmt::format(
+          "data with the code {} needs {} failure domains, but pool {} has {}; add domains, or run `fairfs "
+          "migrate /` with a narrower code",
+          code, table.code.GetWidth(), GetPoolName(map, pools.front()), count));
+    }
+  }
+  return problems;
 }
 
 Json DescribeStripes(const ClusterStatus& status, std::vector<std::string>& problems) {
@@ -30,6 +61,7 @@ Json DescribeStripes(const ClusterStatus& status, std::vector<std::string>& prob
         "{} stripes of encoded data cannot be decoded; `fairfs find / --damaged` names their files",
         health.lost_count));
   }
+  std::ranges::move(ListPlacementProblems(status.map), std::back_inserter(problems));
   if (health.unaudited_disk_count != 0) {
     problems.push_back(fmt::format("{} disks have yet to check, since their start, that they lack no chunk",
                                    health.unaudited_disk_count));
@@ -45,6 +77,7 @@ Json DescribeStripes(const ClusterStatus& status, std::vector<std::string>& prob
           {"critical", health.critical_count},
           {"lost", health.lost_count},
           {"incomplete_member_count", health.incomplete_member_count},
+          {"has_pending_moves", health.has_pending_moves},
           {"remaining_bytes", health.remaining_bytes},
           {"repaired_bytes", health.repaired_bytes}};
 }
@@ -56,6 +89,7 @@ std::string FormatStripes(const Json& stripes) {
   }
   if (stripes["remaining_bytes"] != 0)
     text += fmt::format("; {} to rebuild or move", FormatSize(stripes["remaining_bytes"]));
+  if (stripes["has_pending_moves"] == true) text += "; a rebalancing is pending";
   return text;
 }
 

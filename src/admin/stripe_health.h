@@ -5,6 +5,9 @@
 
 namespace fairfs {
 
+// Returns a problem for each used table whose members cannot be, or are not, in different failure domains.
+std::vector<std::string> ListPlacementProblems(const ClusterMap& map);
+
 // Returns the field "stripes" of `fairfs status --json`, and appends to `problems`.
 Json DescribeStripes(const ClusterStatus& status, std::vector<std::string>& problems);
 

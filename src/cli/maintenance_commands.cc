@@ -13,7 +13,9 @@
 #include "common/escape_text.h"
 #include "common/parse.h"
 #include "erasure/set_health.h"
+#include "erasure/set_placement.h"
 #include "replication/attachment.h"
+#include "replication/code_table_editor.h"
 #include "replication/group_recovery.h"
 #include "replication/rebalancer.h"
 
@@ -141,13 +143,15 @@ Result<void> Rebalance(AdminClient& client, const MaintenanceArguments& argument
   FAIRFS_RETURN_IF_ERROR(client.CallLeader(GetClusterStatusRequest{}, kConnectTimeout));
   // Measured once: with sizes that follow the applications' writes, the moves might never end.
   std::vector<uint64_t> group_bytes;
+  std::vector<uint64_t> chunk_bytes;
   // With fixed sizes, a move is planned again only if the leader has cancelled or undone it.
   constexpr int kMaxAttemptCount = 3;
   std::map<std::pair<GroupId, DiskId>, int> attempt_counts;
   constexpr Duration kRecoveryTimeout = 30s;  // Longer than the restart of a server.
   TimePoint recovery_deadline = TimePoint::max();
   while (true) {
-    const Result<ClusterMap> map = WaitForMap(client, [](const ClusterStatus& current) {
+    const Result<ClusterMap> map = WaitForMap(client, [&](const ClusterStatus& current) {
+      if (group_bytes.empty()) chunk_bytes = current.stripes.disk_chunk_bytes;
       return std::ranges::none_of(current.map.groups, [&](const GroupInfo& group) {
         return GetGroupState(current.map, group) == GroupState::kMoving;
       });
@@ -161,7 +165,7 @@ Result<void> Rebalance(AdminClient& client, const MaintenanceArguments& argument
     }
     group_bytes.resize(map->groups.size());
     const std::vector<ChangeGroupRequest> moves =
-        PlanMoves(*map, group_bytes, arguments.tolerance_percent / 100);
+        PlanMoves(*map, group_bytes, arguments.tolerance_percent / 100, PinnedGroups::kMove, chunk_bytes);
     if (moves.empty()) {
       const Result<bool> is_finished = AreAllDisksAndGroupsUsable(*map) ? WaitForChunkMoves(client) : false;
       FAIRFS_RETURN_IF_ERROR(is_finished);
@@ -250,21 +254,79 @@ Result<std::vector<DrainedGroup>> ListDrainedGroups(AdminClient& client, const C
 
 Result<void> CheckCodesAfterDrain(const ClusterStatus& status, const std::vector<DiskId>& drained) {
   const ClusterMap& map = status.map;
-  if (status.stripes.stripe_count == 0) return {};
   for (const CodeSetTable& table : map.code_tables) {
+    // The leader releases a table without data as soon as a drain waits for it.
+    if (table.id.value >= status.stripes.member_bytes.size() ||
+        std::ranges::none_of(status.stripes.member_bytes[table.id.value], std::identity()))
+      continue;
+    const std::vector<DiskId> member_disks = ListMemberDisks(table);
+    const std::vector<PoolId> pools = ListTablePools(map, table, member_disks);
     std::set<std::string_view> domains;
-    bool is_affected = false;
     for (const DiskInfo& disk : map.disks) {
-      if (disk.pool != table.pool || disk.mode != DiskMode::kActive) continue;
-      const bool is_drained = std::ranges::count(drained, disk.id) != 0;
-      is_affected |= is_drained;
-      if (!is_drained) domains.insert(disk.failure_domain);
+      if (std::ranges::count(pools, disk.pool) != 0 && disk.mode == DiskMode::kActive &&
+          std::ranges::count(drained, disk.id) == 0)
+        domains.insert(disk.failure_domain);
     }
-    if (table.is_used && is_affected && domains.size() < table.code.GetWidth()) {
+    const bool is_affected = std::ranges::find_first_of(drained, member_disks) != drained.end();
+    if (is_affected && domains.size() < table.code.GetWidth()) {
       return MakeError(ErrorCode::kInvalidArgument,
                        "data with the erasure code {} needs {} failure domains, and {} would remain",
                        FormatErasureCode(table.code), table.code.GetWidth(), domains.size());
     }
+  }
+  return {};
+}
+
+using DrainTargets = std::vector<std::pair<int64_t, const DiskInfo*>>;  // With their spare bytes.
+
+// Deducts the members that must leave `drained`, or a disk that is already draining, from `targets`.
+Result<void> PlaceDrainedMembers(const ClusterStatus& status, const std::vector<DiskId>& drained,
+                                 DrainTargets& targets) {
+  const ClusterMap& map = status.map;
+  const StripeHealth& stripes = status.stripes;
+  std::vector<std::pair<uint64_t, MemberId>> members;
+  std::map<DiskId, uint64_t> estimated_bytes;
+  std::vector<std::vector<PoolId>> table_pools;
+  for (const CodeSetTable& table : map.code_tables) {
+    table_pools.push_back(ListTablePools(map, table, ListMemberDisks(table)));
+    if (table.id.value >= stripes.member_bytes.size()) continue;
+    const std::vector<uint64_t>& member_bytes = stripes.member_bytes[table.id.value];
+    for (uint32_t set = 0; set < std::min(member_bytes.size(), table.sets.size()); ++set) {
+      for (size_t index = 0; member_bytes[set] != 0 && index < table.code.GetWidth(); ++index) {
+        const DiskId disk = table.sets[set].members[index].disk;
+        if (map.disks[disk.value].mode != DiskMode::kDraining && std::ranges::count(drained, disk) == 0)
+          continue;
+        members.emplace_back(member_bytes[set], MemberId{{table.id, set}, static_cast<uint8_t>(index)});
+        estimated_bytes[disk] += member_bytes[set];
+      }
+    }
+  }
+  std::ranges::sort(members, std::greater());
+  CodeTableEditor editor(map);
+  for (auto [byte_count, id] : members) {
+    // The size is that of the set's largest member, and small bases have no chunk on most members.
+    const DiskInfo& source = map.disks[editor.FindMember(id)->disk.value];
+    if (const uint64_t stored_bytes = stripes.disk_chunk_bytes.at(source.id.value); source.is_up) {
+      byte_count = static_cast<uint64_t>(
+          byte_count * std::min(1.0, static_cast<double>(stored_bytes) / estimated_bytes[source.id]));
+    }
+    const JoinRule rule = editor.GetJoinRule(id);
+    const auto is_allowed = [&](const DiskInfo& disk) {
+      return std::ranges::count(table_pools[id.set.table.value], disk.pool) != 0 && rule.Allows(disk);
+    };
+    auto& [target_bytes, target] = *std::ranges::max_element(
+        targets, {}, [&](const auto& entry) { return std::pair(is_allowed(*entry.second), entry.first); });
+    // CheckCodesAfterDrain has found enough failure domains, so one is down or in use by a move.
+    if (!is_allowed(*target)) continue;
+    target_bytes -= static_cast<int64_t>(byte_count);
+    if (target_bytes < 0) {
+      return MakeError(
+          ErrorCode::kNoSpace,
+          "the disks that may take the chunks of disk {} lack the space; `fairfs trash empty /` may "
+          "free some",
+          source.id);
+    }
+    editor.InvalidateMember(id) = {target->id};
   }
   return {};
 }
@@ -277,7 +339,7 @@ Result<void> CheckSpaceToDrain(AdminClient& client, const ClusterStatus& status,
                           [&](DiskId id) { return map.disks[id.value].mode == DiskMode::kDraining; }))
     return {};
   std::set<std::string> domains;
-  std::vector<std::pair<int64_t, const DiskInfo*>> targets;  // With their spare bytes.
+  DrainTargets targets;
   int64_t spare_bytes = 0;
   for (const DiskInfo& disk : map.disks) {
     if (!disk.IsPlaceable()) continue;
@@ -297,6 +359,7 @@ Result<void> CheckSpaceToDrain(AdminClient& client, const ClusterStatus& status,
     return MakeError(ErrorCode::kNoSpace,
                      "the other disks lack {} for the data; `fairfs trash empty /` may free some",
                      FormatSize(-spare_bytes));
+  FAIRFS_RETURN_IF_ERROR(PlaceDrainedMembers(status, drained, targets));
   Result<std::vector<DrainedGroup>> groups = ListDrainedGroups(client, map, drained);
   FAIRFS_RETURN_IF_ERROR(groups);
   // A group moves whole, and only to a failure domain that has no other copy of it.

@@ -56,7 +56,8 @@ void PrintSummary(const Json& sample) {
 Result<void> ShowStatus(AdminClient& client, const StatusArguments& arguments) {
   const auto is_settled = [](const Json& sample) {
     return sample["health"] == "healthy" && sample["groups"]["moving"] == 0 &&
-           sample["stripes"]["incomplete_member_count"] == 0;
+           sample["stripes"]["incomplete_member_count"] == 0 &&
+           sample["stripes"]["has_pending_moves"] == false;
   };
   const TimePoint deadline =
       std::chrono::steady_clock::now() + ConvertFromSeconds(std::clamp(arguments.wait_s, 0.0, 1e8));

@@ -20,13 +20,13 @@ uint32_t ChooseCellSize(uint64_t data_bytes, ErasureCode code, const BaseGeometr
 
 // Takes up to `max_count` usable sets from `first_set` on.
 CodeSetSelection SelectSets(const CodeSetTable& table, uint32_t first_set, uint64_t max_count,
-                            absl::FunctionRef<bool(DiskId)> is_disk_usable) {
+                            absl::FunctionRef<bool(const CodeSet&)> is_usable) {
   const auto ring_size = static_cast<uint32_t>(table.sets.size());
   CodeSetSelection sets{table.id, table.version, ring_size, first_set};
   size_t skipped_count = 0;  // Before the last selected set.
   for (uint32_t step = 0; step < ring_size && sets.set_count < max_count; ++step) {
     const uint32_t index = (first_set + step) % ring_size;
-    if (std::ranges::all_of(table.sets[index].members, is_disk_usable, &CodeSetMember::disk)) {
+    if (is_usable(table.sets[index])) {
       if (sets.set_count++ == 0) sets.first_set = index;
       skipped_count = sets.skipped_distances.size();
     } else if (sets.set_count != 0) {
@@ -41,7 +41,8 @@ CodeSetSelection SelectSets(const CodeSetTable& table, uint32_t first_set, uint6
 }  // namespace
 
 Result<BaseRecord> PlanBase(const CodeSetTable& table, BaseRequest request,
-                            absl::FunctionRef<bool(DiskId)> is_disk_usable, const BaseGeometry& geometry) {
+                            absl::FunctionRef<bool(DiskId)> is_disk_usable, const BaseGeometry& geometry,
+                            absl::FunctionRef<bool(const CodeSet&)> is_set_usable) {
   FAIRFS_CHECK(geometry.max_cell_size != 0);
   const ByteRange range = request.range;
   FAIRFS_RETURN_IF_ERROR(ValidateBaseRange(request.id, range));
@@ -69,7 +70,9 @@ Result<BaseRecord> PlanBase(const CodeSetTable& table, BaseRequest request,
   const uint64_t set_count = std::min(count_sets(geometry.chunk_length), max_count);
   // Consecutive bases of equal size continue along the ring, so a reader's prefetch finds different disks.
   const uint64_t position = MixBits(request.file.value) + range.begin / (range.end - range.begin) * set_count;
-  base.sets = SelectSets(table, position % table.sets.size(), set_count, is_disk_usable);
+  base.sets = SelectSets(table, position % table.sets.size(), set_count, [&](const CodeSet& set) {
+    return std::ranges::all_of(set.members, is_disk_usable, &CodeSetMember::disk) && is_set_usable(set);
+  });
   if (base.sets.set_count < count_sets(kMaxChunkLength)) {
     return MakeError(ErrorCode::kUnavailable, "{} bytes need {} code sets, but only {} of {} are usable",
                      data_bytes, count_sets(kMaxChunkLength), base.sets.set_count, table.sets.size());

@@ -23,10 +23,12 @@ struct BaseRequest {
       true;  // False if that of a replaced base is, since `data_ranges` then include its zeros.
 };
 
-// Uses only sets whose disks are all usable. Fails with kUnavailable if those are too few for the data, and
-// with kLimitExceeded if the range is too large for any base.
+inline bool AcceptSet(const CodeSet& /*set*/) { return true; }
+
+// Uses only usable sets whose disks are all usable. Fails with kUnavailable if those are too few for the
+// data, and with kLimitExceeded if the range is too large for any base.
 Result<BaseRecord> PlanBase(const CodeSetTable& table, BaseRequest request,
-                            absl::FunctionRef<bool(DiskId)> is_disk_usable,
-                            const BaseGeometry& geometry = {});
+                            absl::FunctionRef<bool(DiskId)> is_disk_usable, const BaseGeometry& geometry = {},
+                            absl::FunctionRef<bool(const CodeSet&)> is_set_usable = AcceptSet);
 
 }  // namespace fairfs

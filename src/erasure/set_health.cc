@@ -17,6 +17,13 @@ uint32_t CountUnavailableMembers(const ClusterMap& map, const CodeSet& set) {
                                [&](const CodeSetMember& member) { return !IsMemberAvailable(map, member); });
 }
 
+bool HasAvailableWitness(const ClusterMap& map, const CodeSet& set, ErasureCode code) {
+  for (size_t index = 0; index < set.members.size(); ++index) {
+    if (IsWitness(code, index) && IsMemberAvailable(map, set.members[index])) return true;
+  }
+  return false;
+}
+
 std::set<DiskId> ListAwaitedDisks(const ClusterMap& map) {
   std::set<DiskId> disks;
   for (const CodeSetTable& table : map.code_tables) {

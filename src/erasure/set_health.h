@@ -13,6 +13,9 @@ const CodeSet* FindCodeSet(const ClusterMap& map, CodeSetId id);
 // True if each committed chunk of `member` is on a disk that is up, as it also is during a move.
 bool IsMemberAvailable(const ClusterMap& map, const CodeSetMember& member);
 uint32_t CountUnavailableMembers(const ClusterMap& map, const CodeSet& set);
+// True if each base of a set has a chunk on member `index`, as on the first and on each parity member.
+inline bool IsWitness(ErasureCode code, size_t index) { return index == 0 || index >= code.data_count; }
+bool HasAvailableWitness(const ClusterMap& map, const CodeSet& set, ErasureCode code);
 
 // Returns, for each disk, the number of members of used tables whose chunks it may hold.
 std::vector<uint32_t> CountHeldMembers(const ClusterMap& map);

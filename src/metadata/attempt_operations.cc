@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "erasure/set_placement.h"
 #include "metadata/migration_table.h"
 #include "metadata/operations.h"
 #include "metadata/paths.h"
@@ -43,7 +44,8 @@ Result<std::vector<BaseRecord>> AddBase(SegmentBases& segment, const BaseRecord&
   return replaced;
 }
 
-// Returns the disk of each chunk of `base`, unless one of its code sets has changed since it was planned.
+// Returns the disk of each chunk of `base`, unless one of its code sets has changed since it was planned, or
+// has two members in one failure domain.
 Result<std::vector<DiskId>> ListChunkDisks(const ClusterMap& map, const BaseRecord& base) {
   const CodeSetTable* table = map.FindCodeTable(base.sets.table);
   if (table == nullptr || table->code != base.code || table->version < base.sets.table_version ||
@@ -57,6 +59,10 @@ Result<std::vector<DiskId>> ListChunkDisks(const ClusterMap& map, const BaseReco
     if (set.membership_version > base.sets.table_version) {
       return MakeError(ErrorCode::kWouldBlock, "the members of code set {}.{} have changed since version {}",
                        table->id, chunk.id.set.index, base.sets.table_version);
+    }
+    if (chunk.id.member_index == 0 && GetMaxMembersPerDomain(map, set, HolderFilter::kCurrent) > 1) {
+      return MakeError(ErrorCode::kWouldBlock, "code set {}.{} has two members in one failure domain",
+                       table->id, chunk.id.set.index);
     }
     disks.push_back(set.members[chunk.id.member_index].disk);
   }

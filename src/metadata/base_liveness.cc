@@ -4,6 +4,50 @@
 #include "metadata/operations.h"
 
 namespace fairfs {
+namespace {
+
+Result<void> CheckFileSystem(const ClusterState& cluster, const FileSystemIdentity& identity) {
+  if (identity != cluster.map().GetIdentity()) {
+    return MakeError(ErrorCode::kUnavailable, "file system {:x} with restore_stamp {} is not this one",
+                     identity.id, identity.restore_stamp);
+  }
+  // A disk would compare its chunks with the members of the backup.
+  if (cluster.are_code_tables_detached())
+    return MakeError(ErrorCode::kUnavailable, "the disks' chunks have not been listed since the restore");
+  return {};
+}
+
+template <typename Reply>
+void ReplyOnceConfirmed(SpeculativeState& state, const Transaction& transaction, Reply reply,
+                        Callback<Reply> done) {
+  if (transaction.IsAborted())
+    return done(MakeError(ErrorCode::kUnavailable, "the metadata store is damaged"));
+  state.WaitUntilConfirmed(transaction.required_batch(), [reply = std::move(reply), done = std::move(done)](
+                                                             Result<void> confirmed) mutable {
+    if (!confirmed) return done(ForwardError(confirmed));
+    done(std::move(reply));
+  });
+}
+
+// Returns nothing unless the base is committed and has a chunk in `set`. A restore's audit may yet replace
+// the bases of a file.
+std::optional<ChunkDescription> DescribeBase(Transaction& transaction, BaseId id,
+                                             const BaseLocation& location, std::optional<CodeSetId> set) {
+  const Result<Inode> inode = LoadInode(transaction, location.file);
+  if (!inode || inode->NeedsAudit()) return std::nullopt;
+  const std::optional<SegmentLayout> layout = LoadSegment(transaction, *inode, location.segment);
+  if (!layout) return std::nullopt;
+  const auto base = std::ranges::find(layout->bases.bases, id, &BaseRecord::id);
+  if (base == layout->bases.bases.end()) return std::nullopt;
+  for (const ChunkSize& chunk : BaseMap(*base).ListChunks()) {
+    if (chunk.id.set == set.value_or(chunk.id.set))
+      return ChunkDescription{chunk.id,          location.file,     location.segment,
+                              inode->generation, inode->writer_job, *base};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 void ServeBaseLiveness(SpeculativeState& state, const ClusterState& cluster,
                        const GetBaseLivenessRequest& request, Callback<GetBaseLivenessReply> done) {
@@ -11,14 +55,8 @@ void ServeBaseLiveness(SpeculativeState& state, const ClusterState& cluster,
     return done(MakeError(ErrorCode::kLimitExceeded, "base count {} exceeds {}", request.bases.size(),
                           kMaxBaseQueryCount));
   }
-  if (request.file_system != cluster.map().GetIdentity()) {
-    return done(MakeError(ErrorCode::kUnavailable, "file system {:x} with restore_stamp {} is not this one",
-                          request.file_system.id, request.file_system.restore_stamp));
-  }
-  // A disk would compare its chunks with the members of the backup.
-  if (cluster.are_code_tables_detached())
-    return done(
-        MakeError(ErrorCode::kUnavailable, "the disks' chunks have not been listed since the restore"));
+  if (const Result<void> checked = CheckFileSystem(cluster, request.file_system); !checked)
+    return done(ForwardError(checked));
   Transaction transaction(state);
   const bool is_auditing = cluster.is_awaiting_attachment() || LoadCounters(transaction).needs_audit;
   const BaseId last_id = GetLastBaseId(transaction);
@@ -35,13 +73,29 @@ void ServeBaseLiveness(SpeculativeState& state, const ClusterState& cluster,
       reply.states.push_back(is_undecided ? BaseLiveness::kWriting : BaseLiveness::kDeleted);
     }
   }
-  if (transaction.IsAborted())
-    return done(MakeError(ErrorCode::kUnavailable, "the metadata store is damaged"));
-  state.WaitUntilConfirmed(transaction.required_batch(), [reply = std::move(reply), done = std::move(done)](
-                                                             Result<void> confirmed) mutable {
-    if (!confirmed) return done(ForwardError(confirmed));
-    done(std::move(reply));
-  });
+  ReplyOnceConfirmed(state, transaction, std::move(reply), std::move(done));
+}
+
+void ServeBaseListing(SpeculativeState& state, const ClusterState& cluster, const ListBasesRequest& request,
+                      Callback<ListBasesReply> done) {
+  if (const Result<void> checked = CheckFileSystem(cluster, request.file_system); !checked)
+    return done(ForwardError(checked));
+  Transaction transaction(state);
+  KeyRange range = MakePrefixRange(MakeKey(Table::kBase));
+  range.begin = MakeKey(Table::kBase, request.first_base);
+  ListBasesReply reply;
+  size_t visited_count = 0;
+  for (const Row<BaseLocation>& row :
+       transaction.Scan<BaseLocation>(std::move(range), kMaxBaseQueryCount + 1)) {
+    const BaseId id{GetKeyInteger(row.key, 0)};
+    if (visited_count++ == kMaxBaseQueryCount || (visited_count > 1 && transaction.IsLarge())) {
+      reply.next_base = id;
+      break;
+    }
+    if (std::optional<ChunkDescription> description = DescribeBase(transaction, id, row.record, request.set))
+      reply.bases.push_back(std::move(*description));
+  }
+  ReplyOnceConfirmed(state, transaction, std::move(reply), std::move(done));
 }
 
 Result<InspectFileReply> Execute(Operation& operation, const InspectFileRequest& request) {

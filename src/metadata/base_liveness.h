@@ -11,6 +11,8 @@ namespace fairfs {
 // Answers once what it has read is durable, and while this leader still holds its lease.
 void ServeBaseLiveness(SpeculativeState& state, const ClusterState& cluster,
                        const GetBaseLivenessRequest& request, Callback<GetBaseLivenessReply> done);
+void ServeBaseListing(SpeculativeState& state, const ClusterState& cluster, const ListBasesRequest& request,
+                      Callback<ListBasesReply> done);
 
 Result<InspectFileReply> Execute(Operation& operation, const InspectFileRequest& request);
 

@@ -49,6 +49,9 @@ class Leader {
   void GetBaseLiveness(const GetBaseLivenessRequest& request, Callback<GetBaseLivenessReply> done) {
     ServeBaseLiveness(state_, cluster_, request, std::move(done));
   }
+  void ListBases(const ListBasesRequest& request, Callback<ListBasesReply> done) {
+    ServeBaseListing(state_, cluster_, request, std::move(done));
+  }
 
   void PollLeases(const Peer& peer, const PollLeasesRequest& request, Callback<PollLeasesReply> done);
 

@@ -169,6 +169,11 @@ void MetadataService::RegisterHandlers() {
       [this](const Peer&, const DescribeObjectsRequest& request, Callback<DescribeObjectsReply> done) {
         done(leader_ ? leader_->migrations().DescribeObjects(request) : MakeNotLeaderError());
       });
+  dispatcher_.Register<ListBasesRequest>(
+      [this](const Peer&, const ListBasesRequest& request, Callback<ListBasesReply> done) {
+        if (!leader_) return done(MakeNotLeaderError());
+        leader_->ListBases(request, std::move(done));
+      });
   dispatcher_.Register<GetBaseLivenessRequest>(
       [this](const Peer&, const GetBaseLivenessRequest& request, Callback<GetBaseLivenessReply> done) {
         if (!leader_) return done(MakeNotLeaderError());

@@ -1,6 +1,7 @@
 #include "migration/segment_migration.h"
 
 #include "common/backoff.h"
+#include "erasure/set_placement.h"
 #include "migration/base_writer.h"
 #include "protocol/retirement.h"
 
@@ -99,7 +100,10 @@ Result<AttemptRecord> SegmentMigration::PlanAttempt(RangeSnapshot snapshot, cons
   }
   Result<BaseRecord> base = PlanBase(
       table, std::move(request), [&](DiskId disk) { return context_.IsDiskUsable(disk); },
-      context_.options().geometry);
+      context_.options().geometry,
+      [&](const CodeSet& set) {
+        return GetMaxMembersPerDomain(context_.map(), set, HolderFilter::kCurrent) == 1;
+      });
   FAIRFS_RETURN_IF_ERROR(base);
   return AttemptRecord{.file = claim_.segment.file,
                        .segment = claim_.segment.index,

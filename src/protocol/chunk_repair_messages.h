@@ -30,6 +30,23 @@ struct GetBaseLivenessRequest {
   std::vector<BaseId> bases;
 };
 
+struct ListBasesReply {
+  std::vector<ChunkDescription> bases;  // In order of id. Each describes the base's first chunk in the set.
+  std::optional<BaseId> next_base;      // Absent after the last page.
+};
+
+// Returns a page of the committed bases, which may be empty. Served as GetBaseLivenessRequest is. The pages
+// together read every base of the file system, whatever `set` is.
+struct ListBasesRequest {
+  static constexpr MessageType kType = 1000;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = ListBasesReply;
+
+  FileSystemIdentity file_system;
+  BaseId first_base;
+  std::optional<CodeSetId> set;  // Selects the bases that use it.
+};
+
 struct InspectFileReply {
   SegmentSize segment_size;
   std::optional<uint64_t> exact_size;  // Absent if the file may have a writer.

@@ -49,6 +49,12 @@ struct ChunkReport {
   uint64_t counted_version = 0;  // Of the map, before `stored_members` was counted.
   // Each member has been compared with its set since the disk's start, unless a disk of that set is down.
   bool is_audited = false;
+
+  uint64_t CountStoredBytes() const {
+    uint64_t byte_count = 0;
+    for (const StoredMember& member : stored_members) byte_count += member.byte_count;
+    return byte_count;
+  }
 };
 
 // A stripe is here the chunks of one base in one code set. The counts are estimates from the disks' reports.
@@ -64,6 +70,8 @@ struct StripeHealth {
   std::vector<MemberId> lossy_members;
   bool has_pending_moves = false;     // A table has yet to be balanced for the present disks.
   uint64_t unaudited_disk_count = 0;  // The other counts omit what these disks lack. See ChunkReport.
+  std::vector<std::vector<uint64_t>> member_bytes;  // By used table and set: the size of its largest member.
+  std::vector<uint64_t> disk_chunk_bytes;           // By disk.
 };
 
 }  // namespace fairfs

@@ -10,14 +10,20 @@
 namespace fairfs {
 namespace {
 
+// Prefers a pool whose active disks span two failure domains, because a write needs both.
 std::optional<PoolId> FindFirstActivePool(const ClusterMap& map, bool is_flash) {
+  std::optional<PoolId> first_pool;
   for (const PoolInfo& pool : map.pools) {
-    const auto is_active_member = [&](const DiskInfo& disk) {
-      return disk.pool == pool.id && disk.mode == DiskMode::kActive;
-    };
-    if (pool.is_flash == is_flash && std::ranges::any_of(map.disks, is_active_member)) return pool.id;
+    if (pool.is_flash != is_flash) continue;
+    const DiskInfo* first_disk = nullptr;
+    for (const DiskInfo& disk : map.disks) {
+      if (disk.pool != pool.id || disk.mode != DiskMode::kActive) continue;
+      if (first_disk == nullptr) first_disk = &disk;
+      if (disk.failure_domain != first_disk->failure_domain) return pool.id;
+    }
+    if (first_disk != nullptr && !first_pool) first_pool = pool.id;
   }
-  return std::nullopt;
+  return first_pool;
 }
 
 bool HasDisk(std::span<const DiskInfo> disks, PoolId pool) {

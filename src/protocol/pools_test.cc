@@ -34,6 +34,14 @@ TEST_F(PoolsTest, EachKindOfDiskFormsOnePool) {
   ExpectDefaults("capacity", "capacity");
 }
 
+TEST_F(PoolsTest, PoolWithOneFailureDomainYieldsToOneWithTwo) {
+  const PoolId renamed = FindOrAddPool("hdd", map_.pools);
+  map_.disks = {{.failure_domain = "a"}, {.failure_domain = "b", .pool = renamed}};
+  ExpectDefaults("capacity", "capacity");
+  map_.disks.push_back({.failure_domain = "c", .pool = renamed});
+  ExpectDefaults("hdd", "hdd");
+}
+
 TEST_F(PoolsTest, FlashJoinsAnEarlierClusterOfHardDisks) {
   map_.disks.resize(2);
   ExpectDefaults("capacity", "capacity");

@@ -36,9 +36,15 @@ std::vector<GroupInfo> BackgroundRebalancer::PlanChanges(const ClusterMap& map, 
   for (const GroupInfo& group : map.groups)
     group_bytes.push_back(
         monitor.GetStoredGroup(map.disks[group.members.front().disk.value], group.id).byte_count);
+  std::vector<uint64_t> chunk_bytes;
+  chunk_bytes.reserve(map.disks.size());
+  for (const DiskInfo& disk : map.disks) {
+    const DiskReport* report = monitor.FindReport(disk);
+    chunk_bytes.push_back(report == nullptr ? 0 : report->chunks.CountStoredBytes());
+  }
   const bool is_running = uneven_time_ && now - *uneven_time_ > kStartDelay;
-  const std::vector<ChangeGroupRequest> moves =
-      PlanMoves(map, group_bytes, is_running ? kStopTolerance : kStartTolerance, PinnedGroups::kStay);
+  const std::vector<ChangeGroupRequest> moves = PlanMoves(
+      map, group_bytes, is_running ? kStopTolerance : kStartTolerance, PinnedGroups::kStay, chunk_bytes);
   uneven_time_ = moves.empty() ? std::nullopt : std::optional(uneven_time_.value_or(now));
   if (!is_running) return {};
 

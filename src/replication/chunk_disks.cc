@@ -1,11 +1,14 @@
 #include "replication/chunk_disks.h"
 
+#include "erasure/set_placement.h"
 #include "replication/disk_succession.h"
 
 namespace fairfs {
 namespace {
 
 constexpr Duration kMaxInventoryTime = 10s;  // For a disk that has started to count its chunks.
+// The search for a better disk visits all disks for each member of these sets.
+constexpr size_t kMaxMisplacedSetsPerPlan = 16;
 
 }  // namespace
 
@@ -29,12 +32,41 @@ void ChunkDisks::Update() {
   uint64_t version = 0;
   for (const CodeSetTable& table : map_.code_tables) version = std::max(version, table.version);
   counts_.resize(map_.disks.size());
-  if (std::exchange(counted_version_, version) != version) CountMembers();
+  tables_.resize(map_.code_tables.size());
+  bool is_changed = std::exchange(counted_version_, version) != version;
+  if (is_changed) CountMembers();
+  failure_domains_.resize(map_.disks.size());
+  for (const DiskInfo& disk : map_.disks) {
+    if (failure_domains_[disk.id.value] == disk.failure_domain) continue;
+    failure_domains_[disk.id.value] = disk.failure_domain;
+    is_changed = true;
+  }
+  if (is_changed) FindMisplacedSets();
+  for (const CodeSetTable& table : map_.code_tables)
+    tables_[table.id.value].pools = ListTablePools(map_, table, GetMemberDisks(table.id));
+}
+
+void ChunkDisks::FindMisplacedSets() {
+  misplaced_sets_.clear();
+  for (const CodeSetTable& table : map_.code_tables) {
+    for (uint32_t index = 0; table.is_used && index < table.sets.size(); ++index) {
+      if (GetMaxMembersPerDomain(map_, table.sets[index], HolderFilter::kCurrent) > 1)
+        misplaced_sets_.push_back({table.id, index});
+    }
+  }
+}
+
+std::vector<CodeSetId> ChunkDisks::TakeMisplacedSets() {
+  std::vector<CodeSetId> sets;
+  while (sets.size() < std::min(misplaced_sets_.size(), kMaxMisplacedSetsPerPlan))
+    sets.push_back(misplaced_sets_[misplaced_set_cursor_++ % misplaced_sets_.size()]);
+  return sets;
 }
 
 void ChunkDisks::CountMembers() {
   std::ranges::fill(counts_, MemberCounts());
   for (const CodeSetTable& table : map_.code_tables) {
+    tables_[table.id.value].member_disks = ListMemberDisks(table);
     if (!table.is_used) continue;
     for (const CodeSet& set : table.sets) {
       for (const CodeSetMember& member : set.members) {
@@ -63,6 +95,8 @@ uint64_t ChunkDisks::EstimateMemberBytes(const CodeSet& set, CodeSetId id) const
   for (size_t index = 0; index < set.members.size(); ++index) {
     const MemberId member{id, static_cast<uint8_t>(index)};
     byte_count = std::max(byte_count, GetStoredMember(set.members[index].disk, member).byte_count);
+    for (const DiskId disk : set.members[index].previous_disks)
+      byte_count = std::max(byte_count, GetStoredMember(disk, member).byte_count);
   }
   return byte_count;
 }

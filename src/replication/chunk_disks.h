@@ -35,6 +35,12 @@ class ChunkDisks {
   // The caller updates the counts when it changes a member.
   MemberCounts& GetCounts(DiskId disk) { return counts_[disk.value]; }
 
+  // See ListMemberDisks and ListTablePools.
+  std::span<const DiskId> GetMemberDisks(CodeTableId id) const { return tables_[id.value].member_disks; }
+  std::span<const PoolId> GetTablePools(CodeTableId id) const { return tables_[id.value].pools; }
+  // Returns the next few of the used sets that have two members in one failure domain, in rotation.
+  std::vector<CodeSetId> TakeMisplacedSets();
+
   // A search that finds no disk for a member visits all of them, so it is not repeated at once.
   bool IsSearchDue() const { return monitor_.GetClock() >= search_time_; }
   void PostponeSearch() { search_time_ = monitor_.GetClock() + 2s; }
@@ -47,7 +53,13 @@ class ChunkDisks {
   std::vector<PoolDisk> ListPoolDisks(PoolId pool) const;
 
  private:
+  struct TableDisks {
+    std::vector<DiskId> member_disks;
+    std::vector<PoolId> pools;
+  };
+
   void CountMembers();
+  void FindMisplacedSets();
 
   const ClusterMap& map_;
   const DiskMonitor& monitor_;
@@ -55,7 +67,11 @@ class ChunkDisks {
   std::set<DiskId> succeeded_disks_;
   std::map<DiskId, Duration> return_times_;
   std::vector<MemberCounts> counts_;
+  std::vector<TableDisks> tables_;
+  std::vector<CodeSetId> misplaced_sets_;
+  size_t misplaced_set_cursor_ = 0;
   uint64_t counted_version_ = 0;
+  std::vector<std::string> failure_domains_;  // Of each disk, as `misplaced_sets_` reflects them.
   Duration search_time_{};
 };
 

@@ -23,8 +23,8 @@ void AddSetHealth(const ClusterMap& map, const ChunkDisks& disks, CodeSetId id, 
   uint64_t lost_count = 0;
   for (size_t index = 0; index < set.members.size(); ++index) {
     const MemberId member{id, static_cast<uint8_t>(index)};
-    stripe_count =
-        std::max<uint64_t>(stripe_count, disks.GetStoredMember(set.members[index].disk, member).chunk_count);
+    for (const DiskId holder : set.members[index].ListHolders())
+      stripe_count = std::max<uint64_t>(stripe_count, disks.GetStoredMember(holder, member).chunk_count);
   }
   // Members are repaired in the same order of bases, so the chunks that they lack overlap.
   std::vector<uint64_t> missing_counts;
@@ -54,7 +54,9 @@ void AddSetHealth(const ClusterMap& map, const ChunkDisks& disks, CodeSetId id, 
   std::ranges::sort(missing_counts, std::greater());
   missing_counts.resize(parity_count + 1);
   lost_count = std::max(lost_count, missing_counts[parity_count]);
-  health.stripe_count += std::max(stripe_count, missing_counts.front());
+  // The disks that are up then know nothing of the set's bases, or only of the large ones.
+  if (!HasAvailableWitness(map, set, table.code)) lost_count = std::max<uint64_t>(lost_count, 1);
+  health.stripe_count += std::max({stripe_count, missing_counts.front(), lost_count});
   health.lost_count += lost_count;
   health.degraded_count += std::max(missing_counts.front(), lost_count) - lost_count;
   health.critical_count += std::max(missing_counts[parity_count - 1], lost_count) - lost_count;
@@ -103,7 +105,9 @@ void CodeSetController::PlanRelease(const CodeSetTable& table, CodeTableEditor& 
     const ChunkReport& report = disks_.GetReport(disk.id);
     const auto get_table = [](const StoredMember& member) { return member.id.set.table; };
     if (!disk.is_up || std::ranges::binary_search(report.stored_members, table.id, {}, get_table)) return;
-    is_needed |= disk.mode == DiskMode::kDraining && disk.pool == table.pool;
+    is_needed |=
+        disk.mode == DiskMode::kDraining &&
+        (disk.pool == table.pool || std::ranges::binary_search(disks_.GetMemberDisks(table.id), disk.id));
     counted_version = std::min(counted_version, report.counted_version);
   }
   if (!is_needed || counted_version == 0) return;
@@ -154,13 +158,17 @@ Result<ClusterMapUpdate> CodeSetController::AcceptLoss(const std::vector<DiskId>
 StripeHealth CodeSetController::GetHealth() const {
   StripeHealth health;
   for (const CodeSetTable& table : map_.code_tables) {
-    for (uint32_t index = 0; table.is_used && index < table.sets.size(); ++index)
+    std::vector<uint64_t>& member_bytes = health.member_bytes.emplace_back();
+    for (uint32_t index = 0; table.is_used && index < table.sets.size(); ++index) {
       AddSetHealth(map_, disks_, {table.id, index}, health);
+      member_bytes.push_back(disks_.EstimateMemberBytes(table.sets[index], {table.id, index}));
+    }
     health.has_pending_moves |= !builder_.IsBalanced(map_, table);
   }
   const std::vector<uint32_t> member_counts = CountHeldMembers(map_);
   for (const DiskInfo& disk : map_.disks) {
     const ChunkReport& report = disks_.GetReport(disk.id);
+    health.disk_chunk_bytes.push_back(report.CountStoredBytes());
     health.repaired_bytes += report.repaired_bytes;
     health.unaudited_disk_count += disk.is_up && member_counts[disk.id.value] != 0 && !report.is_audited;
   }

@@ -68,9 +68,10 @@ ClusterMapUpdate CodeTableBuilder::PlanDefaultCode(const ClusterMap& map) {
     const PoolState& state = UpdatePool(map, pool.id);
     if (disks_.monitor().GetClock() < state.change_time + kUnusedTableDelay) continue;
     const ErasureCode code = ChooseDefaultCode(state.disks);
+    if (table != nullptr && code == table->code) continue;
     // A failure must not reduce the redundancy or the efficiency of a pool that is in use.
-    if (table != nullptr &&
-        (code == table->code || (table->is_used && code.GetWidth() < table->code.GetWidth())))
+    if (table != nullptr && table->is_used && code.GetWidth() < table->code.GetWidth() &&
+        CountActiveDomains(map, {&pool.id, 1}) >= table->code.GetWidth())
       continue;
     if (Result<ClusterMapUpdate> changes = PlanPoolCode(map, pool, code, state.disks, /*is_default=*/true))
       return std::move(*changes);
@@ -87,7 +88,10 @@ void CodeTableBuilder::PlanTable(const CodeSetTable& table, CodeTableEditor& edi
   const ClusterMap& map = editor.map();
   const PoolInfo* owner = map.FindPool(table.pool);
   if (!table.is_used && (owner == nullptr || owner->code_table != table.id)) return;
-  const PoolState& pool = UpdatePool(map, table.pool);
+  // Members stay where they are while their disks are in several pools, as halfway through a renaming.
+  const std::span<const PoolId> pools = disks_.GetTablePools(table.id);
+  if (pools.size() != 1) return;
+  const PoolState& pool = UpdatePool(map, pools.front());
   Adaptation& adaptation = adaptations_[table.id];
   // Destroying an unfinished future would block.
   if ((adaptation.planned_moves.valid() && !IsReady(adaptation.planned_moves)) ||
@@ -101,6 +105,7 @@ void CodeTableBuilder::PlanTable(const CodeSetTable& table, CodeTableEditor& edi
   if (table.is_used && !adaptation.moves) {
     if (!adaptation.planned_moves.valid()) {
       adaptation.planned_moves = StartComputation([table, disks = pool.disks] {
+        // With too few failure domains nothing can be balanced, which DescribeStripes reports.
         std::vector<Move> moves;
         for (const auto& [set, index, disk] :
              PlanMemberReplacements(table, disks).value_or(std::vector<MemberReplacement>()))
@@ -132,9 +137,14 @@ void CodeTableBuilder::PlanTable(const CodeSetTable& table, CodeTableEditor& edi
 }
 
 bool CodeTableBuilder::IsBalanced(const ClusterMap& map, const CodeSetTable& table) const {
-  const auto pool = pools_.find(table.pool);
-  return !table.is_used || (pool != pools_.end() && pool->second.map_version == map.version &&
-                            pool->second.digest == table.disk_digest);
+  if (!table.is_used) return true;
+  const std::vector<PoolId> pools = ListTablePools(map, table, ListMemberDisks(table));
+  if (pools.size() != 1) return true;
+  const auto pool = pools_.find(pools.front());
+  return pool != pools_.end() && pool->second.digest == table.disk_digest &&
+         std::ranges::all_of(map.disks, [&](const DiskInfo& disk) {
+           return disk.modified_version <= pool->second.map_version;
+         });
 }
 
 bool CodeTableBuilder::StartMoves(std::vector<Move>& moves, CodeTableEditor& editor) {
@@ -149,15 +159,17 @@ bool CodeTableBuilder::StartMoves(std::vector<Move>& moves, CodeTableEditor& edi
     const uint64_t byte_count = disks_.EstimateMemberBytes(set, move.member.set);
     const bool is_busy = byte_count != 0 && std::max(source_counts.leaving_count,
                                                      target_counts.incomplete_count) >= kMaxMovesPerDisk;
-    if (is_busy || !target.IsPlaceable() || CountUnavailableMembers(map, set) != 0) {
+    const bool is_allowed = editor.GetJoinRule(move.member).Allows(target);
+    // The target's failure domain may be free once another member has left it.
+    const bool is_blocked = !is_allowed && std::ranges::any_of(set.members, &CodeSetMember::is_incomplete);
+    if (is_busy || is_blocked || !target.IsPlaceable() || CountUnavailableMembers(map, set) != 0) {
       is_waiting = true;
       return false;
     }
     const auto min_free_bytes =
         static_cast<uint64_t>(kMinFreeFraction * static_cast<double>(target.capacity_bytes));
-    if (!editor.CanJoin(move.member, target) ||
-        disks_.monitor().GetFreeBytes(target) <
-            (target_counts.incomplete_count + 1) * byte_count + min_free_bytes)
+    if (!is_allowed || disks_.monitor().GetFreeBytes(target) <
+                           (target_counts.incomplete_count + 1) * byte_count + min_free_bytes)
       return false;  // An earlier move may yet make it possible.
     BeginMemberReplacement(editor.InvalidateMember(move.member), move.target);
     ++source_counts.leaving_count;

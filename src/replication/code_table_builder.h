@@ -19,7 +19,8 @@ class CodeTableBuilder {
   // Without `has_thread`, as in virtual time, tables are computed on the caller's thread.
   CodeTableBuilder(ChunkDisks& disks, bool has_thread) : disks_(disks), has_thread_(has_thread) {}
 
-  // Returns the changes for one pool that has no code, or that has outgrown its default code.
+  // Returns the changes for one pool that has no code, or whose failure domains no longer suit its default
+  // code.
   ClusterMapUpdate PlanDefaultCode(const ClusterMap& map);
   void PlanTable(const CodeSetTable& table, CodeTableEditor& editor);
   // False while PlanTable may yet start a move in `table`.

@@ -4,6 +4,15 @@
 
 namespace fairfs {
 
+uint32_t JoinRule::CountOtherMembers(const DiskInfo& disk) const {
+  const auto entry = other_counts.find(disk.failure_domain);
+  return entry == other_counts.end() ? 0 : entry->second;
+}
+
+bool JoinRule::Allows(const DiskInfo& disk) const {
+  return CountOtherMembers(disk) <= shared_count && std::ranges::count(other_disks, disk.id) == 0;
+}
+
 const CodeSet& CodeTableEditor::GetSet(CodeSetId id) const {
   const auto edited = sets_.find(id);
   return edited != sets_.end() ? edited->second : map_.code_tables.at(id.table.value).sets.at(id.index);
@@ -15,13 +24,19 @@ const CodeSetMember* CodeTableEditor::FindMember(MemberId id) const {
   return id.index < set.members.size() ? &set.members[id.index] : nullptr;
 }
 
-bool CodeTableEditor::CanJoin(MemberId id, const DiskInfo& disk) const {
+JoinRule CodeTableEditor::GetJoinRule(MemberId id) const {
   const CodeSet& set = GetSet(id.set);
+  const DiskInfo& disk = map_.disks[set.members[id.index].disk.value];
+  // A repair does not wait for the domain of a previous disk that may never return.
+  const HolderFilter filter = disk.is_up ? HolderFilter::kAll : HolderFilter::kCurrentAndUp;
+  JoinRule rule{
+      .other_counts = CountMembersByDomain(map_, set, filter, id.index),
+      .shared_count = CountMembersByDomain(map_, set, HolderFilter::kCurrent, id.index)[disk.failure_domain]};
   for (size_t index = 0; index < set.members.size(); ++index) {
-    if (index != id.index && map_.disks[set.members[index].disk.value].failure_domain == disk.failure_domain)
-      return false;
+    if (index != id.index)
+      std::ranges::copy(set.members[index].ListHolders(), std::back_inserter(rule.other_disks));
   }
-  return true;
+  return rule;
 }
 
 CodeSetTable& CodeTableEditor::EditHeader(CodeTableId id) {

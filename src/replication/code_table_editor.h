@@ -3,10 +3,22 @@
 
 #include <map>
 
+#include "erasure/set_placement.h"
 #include "protocol/chunk_report.h"
-#include "protocol/cluster_map.h"
 
 namespace fairfs {
+
+// Says which disks may take one member of a set. No replacement puts more members into one failure domain,
+// not even while other members are on the move.
+struct JoinRule {
+  DomainCounts other_counts;        // Of the other members, with their previous disks.
+  std::vector<DiskId> other_disks;  // That hold them.
+  // The other members that stay in the member's present domain. Zero unless a disk has changed its domain.
+  uint32_t shared_count = 0;
+
+  uint32_t CountOtherMembers(const DiskInfo& disk) const;
+  bool Allows(const DiskInfo& disk) const;
+};
 
 class CodeTableEditor {
  public:
@@ -17,8 +29,7 @@ class CodeTableEditor {
   // These include the changes so far. The second returns nullptr if there is no such member.
   const CodeSet& GetSet(CodeSetId id) const;
   const CodeSetMember* FindMember(MemberId id) const;
-  // True if no other member of the set is in the failure domain of `disk`.
-  bool CanJoin(MemberId id, const DiskInfo& disk) const;
+  JoinRule GetJoinRule(MemberId id) const;
 
   // The result has no sets.
   CodeSetTable& EditHeader(CodeTableId id);

@@ -107,6 +107,17 @@ class DiskPlanner {
     }
   }
 
+  // The partitions of a drive are removed together, so that `disk keep` gets the whole drive back.
+  bool IsDriveInUse(const DiskInfo& disk) {
+    if (const DiskReport* report = draft_.monitor.FindReport(disk); report != nullptr && report->is_retired)
+      return false;
+    return std::ranges::any_of(draft_.disks, [&](const DiskInfo& other) {
+      return other.is_up && other.server == disk.server && other.slot != disk.slot &&
+             GetDiskIndex(other.slot) == GetDiskIndex(disk.slot) &&
+             (other.mode == DiskMode::kActive || IsUsed(other.id));
+    });
+  }
+
   void UpdateDisk(DiskInfo& disk) {
     if (const bool is_up = draft_.monitor.IsUp(disk); is_up != disk.is_up) {
       spdlog::info("disk {} (server {}, slot {}) is {}", disk.id, disk.server, disk.slot,
@@ -129,6 +140,7 @@ class DiskPlanner {
     if (disk.mode == DiskMode::kRemoved || disk.IsPlaceable() || IsUsed(disk.id)) return;
     const auto is_successor = [&](const DiskInfo& other) { return IsSuccessor(other, disk); };
     if (disk.mode != DiskMode::kDraining && std::ranges::none_of(draft_.disks, is_successor)) return;
+    if (disk.is_up && IsDriveInUse(disk)) return;
     // A restored map does not know which disks hold data.
     if (!draft_.may_remove_disks || std::ranges::any_of(draft_.map.groups, IsDetached)) return;
     disk.is_replaced = disk.mode != DiskMode::kDraining;

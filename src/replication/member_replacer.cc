@@ -61,7 +61,8 @@ class MemberReplacer {
     for (const StoredMember& stored : disks_.GetReport(disk.id).stored_members) {
       const CodeSetMember* member = editor_.FindMember(stored.id);
       if (member != nullptr && member->disk != disk.id && disk.IsPlaceable() &&
-          disk.pool == GetTable(stored.id).pool && editor_.CanJoin(stored.id, disk))
+          std::ranges::count(disks_.GetTablePools(stored.id.set.table), disk.pool) != 0 &&
+          editor_.GetJoinRule(stored.id).Allows(disk))
         ReplaceMember(stored.id, disk.id);
     }
   }
@@ -90,6 +91,19 @@ class MemberReplacer {
     });
   }
 
+  // A set with an unavailable member waits, because its repair may need the only free failure domain.
+  void SeparateMembers(CodeSetId set_id) {
+    if (CountUnavailableMembers(map_, editor_.GetSet(set_id)) != 0) return;
+    for (size_t index = 0; index < editor_.GetSet(set_id).members.size(); ++index) {
+      const MemberId id{set_id, static_cast<uint8_t>(index)};
+      JoinRule rule = editor_.GetJoinRule(id);
+      if (rule.shared_count == 0 || editor_.FindMember(id)->is_incomplete) continue;
+      --rule.shared_count;
+      if (const std::optional<DiskId> target = FindTarget(id, rule, /*needs_space=*/true))
+        ReplaceMember(id, *target);
+    }
+  }
+
  private:
   // Each incomplete member is a stream of writes, so those are spread first.
   using TargetKey = std::tuple<uint32_t, double, DiskId>;
@@ -109,24 +123,47 @@ class MemberReplacer {
             disk.id};
   }
 
-  std::optional<DiskId> ChooseTarget(MemberId id, bool needs_space) {
-    const auto [targets, is_new] = targets_.try_emplace(GetTable(id).pool);
+  const absl::btree_set<TargetKey>& GetTargets(PoolId pool) {
+    const auto [targets, is_new] = targets_.try_emplace(pool);
     for (size_t index = 0; is_new && index < map_.disks.size(); ++index) {
       const DiskInfo& disk = map_.disks[index];
-      if (disk.pool == targets->first && disk.IsPlaceable() && disks_.monitor().IsConfirmedAfter(disk, {}))
+      if (disk.pool == pool && disk.IsPlaceable() && disks_.monitor().IsConfirmedAfter(disk, {}))
         targets->second.insert(GetTargetKey(disk));
     }
+    return targets->second;
+  }
+
+  // Prefers the failure domain with the fewest other members, and then the pool of the member's disk.
+  std::optional<DiskId> FindTarget(MemberId id, JoinRule rule, bool needs_space) {
+    const CodeSetMember& member = *editor_.FindMember(id);
+    const std::span<const PoolId> table_pools = disks_.GetTablePools(id.set.table);
+    std::vector<PoolId> pools(table_pools.begin(), table_pools.end());
+    std::ranges::stable_partition(pools,
+                                  [&](PoolId pool) { return pool == map_.disks[member.disk.value].pool; });
     const uint64_t byte_count = needs_space ? disks_.EstimateMemberBytes(editor_.GetSet(id.set), id.set) : 0;
-    for (const auto& [incomplete_count, load, target] : targets->second) {
-      const DiskInfo& disk = map_.disks[target.value];
-      if (!editor_.FindMember(id)->IsHeldBy(target) && editor_.CanJoin(id, disk) &&
-          disks_.monitor().GetFreeBytes(disk) >= (incomplete_count + 1) * byte_count)
-        return target;
+    std::optional<DiskId> best;
+    for (const PoolId pool : pools) {
+      for (const auto& [incomplete_count, load, target] : GetTargets(pool)) {
+        const DiskInfo& disk = map_.disks[target.value];
+        if (member.IsHeldBy(target) || !rule.Allows(disk) ||
+            disks_.monitor().GetFreeBytes(disk) < (incomplete_count + 1) * byte_count)
+          continue;
+        best = target;
+        const uint32_t other_count = rule.CountOtherMembers(disk);
+        if (other_count == 0) return best;
+        rule.shared_count = other_count - 1;
+      }
     }
+    return best;
+  }
+
+  std::optional<DiskId> ChooseTarget(MemberId id, bool needs_space) {
+    const JoinRule rule = editor_.GetJoinRule(id);
+    if (const std::optional<DiskId> target = FindTarget(id, rule, needs_space)) return target;
     // The disk that a move has left may take the member back.
     for (const DiskId previous : editor_.FindMember(id)->previous_disks) {
       const DiskInfo& disk = map_.disks[previous.value];
-      if (!needs_space && disk.IsPlaceable() && editor_.CanJoin(id, disk)) return previous;
+      if (!needs_space && disk.IsPlaceable() && rule.Allows(disk)) return previous;
     }
     disks_.PostponeSearch();
     return std::nullopt;
@@ -164,6 +201,7 @@ void PlanMemberChanges(ChunkDisks& disks, CodeTableEditor& editor, std::vector<D
   }
   for (const DiskId id : disks.TakeReturnedDisks()) replacer.RestoreMembers(editor.map().disks[id.value]);
   if (disks.IsSearchDue()) replacer.ReplaceUnsuitableMembers();
+  for (const CodeSetId id : disks.TakeMisplacedSets()) replacer.SeparateMembers(id);
 }
 
 void RecordLostChunks(const std::set<DiskId>& disks, bool is_given_up, CodeTableEditor& editor) {

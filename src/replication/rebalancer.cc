@@ -79,11 +79,15 @@ void StartMove(GroupInfo& group, DiskId member, const DiskInfo& replacement) {
 }
 
 std::vector<ChangeGroupRequest> PlanMoves(const ClusterMap& map, const std::vector<uint64_t>& group_bytes,
-                                          double tolerance, PinnedGroups pinned_groups) {
+                                          double tolerance, PinnedGroups pinned_groups,
+                                          const std::vector<uint64_t>& chunk_bytes) {
   const std::vector<bool> has_drained_list = FindDrainedLists(map);
   std::vector<DiskFill> fills;
   fills.reserve(map.disks.size());
-  for (const DiskInfo& disk : map.disks) fills.push_back({&disk});
+  for (const DiskInfo& disk : map.disks) {
+    const uint64_t byte_count = disk.id.value < chunk_bytes.size() ? chunk_bytes[disk.id.value] : 0;
+    fills.push_back({&disk, static_cast<double>(byte_count) / std::max<uint64_t>(disk.capacity_bytes, 1)});
+  }
   for (const GroupInfo& group : map.groups) {
     for (const GroupMember& member : group.members) {
       DiskFill& fill = fills[member.disk.value];

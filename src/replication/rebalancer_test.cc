@@ -87,5 +87,21 @@ TEST(RebalancerTest, MovesNoGroupThatOverfillsASmallDisk) {
   EXPECT_TRUE(PlanMoves(map, std::vector<uint64_t>(14, 55 * kMiB), /*tolerance=*/0.05).empty());
 }
 
+TEST(RebalancerTest, MovesNoGroupToADiskThatIsFullOfChunks) {
+  ClusterMap map;
+  for (uint32_t index = 0; index < 3; ++index) {
+    map.disks.push_back({.id = DiskId{index},
+                         .failure_domain = std::to_string(index),
+                         .capacity_bytes = kGiB,
+                         .is_up = true});
+  }
+  for (uint32_t index = 0; index < 8; ++index)
+    map.groups.push_back(map.BuildGroup(GroupId{index}, DiskId{0}, DiskId{1}));
+  const std::vector<uint64_t> group_bytes(8, 64 * kMiB);
+  EXPECT_FALSE(PlanMoves(map, group_bytes, /*tolerance=*/0.05).empty());
+  EXPECT_TRUE(
+      PlanMoves(map, group_bytes, /*tolerance=*/0.05, PinnedGroups::kMove, {0, 0, 900 * kMiB}).empty());
+}
+
 }  // namespace
 }  // namespace fairfs

@@ -111,4 +111,21 @@ Coroutine ChunkPeers::GetLiveness(std::vector<BaseId> bases, Callback<std::vecto
   done(std::move(states));
 }
 
+Coroutine ChunkPeers::ListBases(CodeSetId set, Callback<std::vector<ChunkDescription>> done) {
+  std::vector<ChunkDescription> bases;
+  ListBasesRequest request{disk_.map.GetIdentity(), BaseId(), set};
+  while (true) {
+    auto reply = co_await AwaitCallback<ListBasesReply>(
+        [&](auto resume) { leader_.Send(request, kLeaderTimeout, lifetime_.Guard(std::move(resume))); });
+    if (!reply) co_return done(ForwardError(reply));
+    for (ChunkDescription& description : reply->bases) {
+      if (const Result<uint64_t> length = ValidateChunkDescription(description); !length)
+        co_return done(ForwardError(length));
+      bases.push_back(std::move(description));
+    }
+    if (!reply->next_base) co_return done(std::move(bases));
+    request.first_base = *reply->next_base;
+  }
+}
+
 }  // namespace fairfs

@@ -36,6 +36,8 @@ class ChunkPeers {
   void AnnounceRead(DiskId holder, const ChunkId& chunk, FileId file, ByteRange range);
   // Returns a state for each of `bases`, of which there may be any number.
   Coroutine GetLiveness(std::vector<BaseId> bases, Callback<std::vector<BaseLiveness>> done);
+  // Returns the committed bases that use `set`. It makes the leader read every base.
+  Coroutine ListBases(CodeSetId set, Callback<std::vector<ChunkDescription>> done);
 
  private:
   template <typename Request>

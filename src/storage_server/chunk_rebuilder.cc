@@ -87,6 +87,7 @@ Coroutine RebuildChunk(RebuildContext context, MemberId member, CodeSet set, Mis
                        Task on_fetched, Callback<uint64_t> done) {
   ChunkPeers& peers = context.peers;
   Result<ChunkDescription> description = co_await AwaitCallback<ChunkDescription>([&](auto resume) {
+    if (missing.description) return resume(*missing.description);
     peers.ReadDescription(set, missing.witness, missing.witnessed.id, std::move(resume));
   });
   if (!description) co_return done(ForwardError(description));

@@ -1,14 +1,15 @@
 #include "storage_server/member_audit.h"
 
+#include "erasure/set_health.h"
+
 namespace fairfs {
 namespace {
 
-// Whether the holders of member `index` together know every base of which `own_index` has a chunk. A base has
-// chunks on the first member and on all parity members of each of its sets.
+// Whether the holders of member `index` together know every base of which `own_index` has a chunk.
 bool IsCovering(const CodeSet& set, ErasureCode code, uint8_t index, uint8_t own_index) {
   const CodeSetMember& member = set.members[index];
   if (member.has_lost_chunks) return false;
-  return index == own_index ? member.is_incomplete : index == 0 || index >= code.data_count;
+  return index == own_index ? member.is_incomplete : IsWitness(code, index);
 }
 
 }  // namespace
@@ -45,6 +46,20 @@ Coroutine AuditMember(ChunkPeers& peers, MemberId member, CodeSet set, std::set<
     }
     are_all_listed &= is_listed;
     is_covered |= is_listed && IsCovering(set, code, listed.index, member.index);
+  }
+  // A base may have lost all of its chunks. The member records that loss before it becomes complete, since
+  // later audits rely on it.
+  if (are_all_listed && !is_covered && set.members[member.index].is_incomplete) {
+    auto committed = co_await AwaitCallback<std::vector<ChunkDescription>>(
+        [&](auto resume) { peers.ListBases(member.set, std::move(resume)); });
+    if (!committed) co_return done(ForwardError(committed));
+    for (ChunkDescription& description : *committed) {
+      if (listed_bases.contains(description.id.base)) continue;
+      const ChunkSummary chunk{description.id, description.file,
+                               BaseMap(description.base).GetChunkLength(description.id)};
+      candidates[chunk.id.base] = {peers.disk().disk, chunk,
+                                   std::make_shared<ChunkDescription>(std::move(description))};
+    }
   }
 
   MemberAudit audit{.is_conclusive = are_all_listed || is_covered, .are_all_listed = are_all_listed};

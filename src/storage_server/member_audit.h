@@ -10,6 +10,8 @@ namespace fairfs {
 struct MissingChunk {
   DiskId witness;          // Has listed `witnessed`.
   ChunkSummary witnessed;  // A chunk of the same base and set.
+  // From the leader, if no disk has a chunk of the base. `witness` is then meaningless.
+  std::shared_ptr<const ChunkDescription> description;
 };
 
 struct MemberAudit {

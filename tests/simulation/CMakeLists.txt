@@ -1,5 +1,5 @@
 fairfs_add_component(simulation DEPENDS fairfs_history fairfs_client fairfs_fakes fairfs_storage_server
-  TEST_DEPENDS fairfs_erasure TEST_SHARD_COUNT 12)
+  TEST_DEPENDS fairfs_admin fairfs_erasure TEST_SHARD_COUNT 12)
 if(TARGET simulation_test)
   target_include_directories(simulation_test PRIVATE ${PROJECT_SOURCE_DIR}/tools)
 endif()

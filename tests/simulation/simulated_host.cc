@@ -65,7 +65,7 @@ void StorageHost::StartComponents() {
   components_->open_counts.resize(disks_.size());
   ShardOptions options;
   options.server = id_;
-  options.failure_domain = name();
+  options.failure_domain = failure_domain_;
   options.address = GetAddress();
   options.metadata_addresses = context().metadata_addresses;
   options.disk.store = store_options_;
@@ -110,6 +110,7 @@ void StorageHost::StartDisk(uint32_t slot, uint64_t expected_uuid) {
   ++components_->open_counts[slot];
   components_->shard->AddDisk({.slot = slot,
                                .device = components_->devices[slot].get(),
+                               .pool = pool_,
                                .is_flash = disks_[slot].is_flash(),
                                .expected_uuid = expected_uuid,
                                .on_state_change = [this, slot](const Result<uint64_t>& uuid) {

@@ -66,6 +66,10 @@ class StorageHost final : public SimulatedHost {
   ~StorageHost() override;
 
   std::deque<SimulatedDisk>& disks() { return disks_; }
+  // These take effect at the next start. An empty `pool` leaves the choice to the leader.
+  void SetFailureDomain(std::string domain) { failure_domain_ = std::move(domain); }
+  void SetPool(std::string pool) { pool_ = std::move(pool); }
+  const std::string& failure_domain() const { return failure_domain_; }
   // The disks in the running process's latest heartbeat.
   std::vector<DiskReport>& reports() { return reports_; }
   // Returns how often the running process has opened the disk in `slot`.
@@ -82,6 +86,8 @@ class StorageHost final : public SimulatedHost {
 
   const ServerId id_;
   const StoreOptions store_options_;
+  std::string failure_domain_ = name();
+  std::string pool_;
   std::deque<SimulatedDisk> disks_;
   std::vector<DiskReport> reports_;
   std::unique_ptr<Components> components_;
