@@ -43,6 +43,7 @@ def main():
             path = cluster.mount() / "exam"
             path.write_bytes(SECRET)
             os.chown(path, BOB_UID, BOB_UID)
+            assert call_as(ALICE_UID, read_with_groups, cluster, [], groups=[DENIED_GID]) == SECRET
             subprocess.run(["setfacl", "-m", f"g:{DENIED_GID}:---", path], check=True, timeout=60)
             print("through the mount:", call_as(ALICE_UID, path.read_bytes, groups=[DENIED_GID]))
             data = call_as(

@@ -36,6 +36,8 @@ def main():
         project = make_home(mount_point, "project", BOB_UID, 0o755)
         shared = make_home(project, "shared", BOB_UID, 0o1777)
         call_as(ALICE_UID, (shared / "alice").mkdir)
+        (shared / "public").write_bytes(SECRET)
+        assert call_as(ALICE_UID, read_by_inode, cluster, shared.stat().st_ino, b"public") == SECRET
         call_as(BOB_UID, project.chmod, 0o700)
         call_as(BOB_UID, (shared / "new_results").write_bytes, SECRET)
         with open(shared / "new_results", "r+b") as locked_file:

@@ -11,6 +11,7 @@ MUNGE.munge_ctx_create.restype = ctypes.c_void_p
 MUNGE_OPT_SOCKET = 8
 REQUEST_KIND, ERROR_KIND, HANDSHAKE_KIND = 1, 3, 4
 ROOT_INODE = 1
+WIRE_VERSION = 5
 
 
 def compute_checksum(data):
@@ -55,7 +56,8 @@ class Connection:
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.input = self.socket.makefile("rb")
         self.call_id = 0
-        hello = pack("BII", 0, os.getuid(), os.getgid()) + os.urandom(32)
+        name = tomllib.loads((cluster_directory / "cluster.toml").read_text())["name"]
+        hello = pack("BII", 0, os.getuid(), os.getgid()) + os.urandom(32) + pack_sized(name.encode())
         self.send_frame(HANDSHAKE_KIND, 0, hello)
         server_nonce = self.receive_frame()[2][:32]
         public_key = bytes.fromhex((cluster_directory / "cluster.key.pub").read_text().strip())
@@ -71,9 +73,8 @@ class Connection:
         assert frame[0] == HANDSHAKE_KIND, frame
 
     def send_frame(self, kind, message_type, body, payload=b""):
-        header = b"fair" + pack(
-            "BBHQIII", 3, kind, message_type, self.call_id, len(body), len(payload), compute_checksum(body)
-        )
+        header = b"fair" + pack("BBHQ", WIRE_VERSION, kind, message_type, self.call_id)
+        header += pack("III", len(body), len(payload), compute_checksum(body))
         self.socket.sendall(header + pack("I", compute_checksum(header)) + body + payload)
 
     def receive_frame(self):
@@ -145,7 +146,7 @@ class Session:
 
     def find_primary(self, group_id):
         """Return the (disk, epoch, address) of a group's primary."""
-        cluster_map = Reader(self.connection.call(401, pack("Q", 0))[1])
+        cluster_map = Reader(self.connection.call(401, pack("QB", 0, 0))[1])
         cluster_map.read_values("Q")
         addresses = []
         for _ in range(cluster_map.read_values("I")):
@@ -160,7 +161,8 @@ class Session:
         disk_id, epoch, address = self.find_primary(file["groups"][0])
         target = pack("IQIIIQ", file["groups"][0], file["inode"], 0, disk_id, epoch, file["generation"])
         tag = file["capability"][8:16] + pack("QIQQQQQ", 0, 1, 0, self.client_id, 0, 0, 0)
-        body = target + file["capability"] + pack("IB", 65536, 0) + tag + pack("QIIB", 0, length, 0, 0)
+        target += file["capability"] + pack("IBQQB", 65536, 0, 0, 2**64 - 1, 0)
+        body = target + tag + pack("QIIBB", 0, length, 0, 0, 0)
         code, reply_body, payload = Connection(self.cluster_directory, address).call(101, body)
         return payload if code == 0 else reply_body.decode()
 
