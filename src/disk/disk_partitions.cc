@@ -9,6 +9,7 @@
 #include "common/cluster_config.h"
 #include "common/codec.h"
 #include "disk/block_device.h"
+#include "disk/boot_signature.h"
 
 namespace fairfs {
 namespace {
@@ -52,8 +53,46 @@ Result<bool> IsBlank(const DiskFile& file) {
   return file.is_tail_blank;
 }
 
+// Returns the first offset before the partitions that holds neither `label` nor zeros. A bad sector is no
+// sign of another program.
+std::optional<uint64_t> FindForeignBytes(const DiskFile& file, const PartitionLabel& label) {
+  const std::string label_bytes = EncodePartitionLabel(label);
+  const Result<Buffer> all_blocks = ReadRange(file, 0, kFirstPartitionOffset);
+  for (uint64_t offset = 0; offset < kFirstPartitionOffset; offset += kBlockSize) {
+    const Result<Buffer> block =
+        all_blocks ? all_blocks->Slice(offset, kBlockSize) : ReadRange(file, offset, kBlockSize);
+    if (!block) continue;
+    const bool has_label = offset < kLabelCopyCount * kBlockSize && block->view().starts_with(label_bytes);
+    const size_t index = block->view().find_first_not_of('\0', has_label ? label_bytes.size() : 0);
+    if (index != std::string_view::npos) return offset + index;
+  }
+  return std::nullopt;
+}
+
+// A label can survive a partition table or another program's header, and would let the stores format or
+// overwrite that program's data. Foreign bytes count as damage only beside stores that are all in use.
+Result<void> CheckOwnership(const DiskFile& file, const PartitionLabel& label,
+                            const SuperblockPredicate& is_store_in_use) {
+  const std::optional<uint64_t> foreign_offset = FindForeignBytes(file, label);
+  if (!foreign_offset) return {};
+  if (const Result<Buffer> block = ReadRange(file, 0, kBlockSize); block && HasBootSignature(block->view()))
+    return MakeError(ErrorCode::kInvalidArgument, "disk {} has a DOS or GPT partition table", file.path);
+  const auto has_store_in_use = [&](uint64_t offset) {
+    const Result<Buffer> block = ReadRange(file, offset, kBlockSize);
+    return block && is_store_in_use(block->view(), label.partition_size);
+  };
+  for (uint64_t index = 0; index < label.partition_count; ++index) {
+    const uint64_t begin = kFirstPartitionOffset + index * label.partition_size;
+    if (has_store_in_use(begin) || has_store_in_use(begin + kBlockSize)) continue;
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "disk {} has foreign data at offset {}, and partition {} has no store that is in use",
+                     file.path, *foreign_offset, index);
+  }
+  return {};
+}
+
 // Returns kNotFound if no copy is a label. Rewrites a bad copy beside a good one.
-Result<PartitionLabel> ReadLabel(const DiskFile& file) {
+Result<PartitionLabel> ReadLabel(const DiskFile& file, const SuperblockPredicate& is_store_in_use) {
   std::array<Result<PartitionLabel>, kLabelCopyCount> copies;
   for (uint64_t index = 0; index < copies.size(); ++index) {
     const Result<Buffer> block = ReadRange(file, index * kBlockSize, kBlockSize);
@@ -62,6 +101,7 @@ Result<PartitionLabel> ReadLabel(const DiskFile& file) {
   }
   for (uint64_t index = 0; index < copies.size(); ++index) {
     if (!copies.at(index)) continue;
+    FAIRFS_RETURN_IF_ERROR(CheckOwnership(file, *copies.at(index), is_store_in_use));
     if (const uint64_t other_index = 1 - index; !copies.at(other_index)) {
       FAIRFS_RETURN_IF_ERROR(
           WriteDurably(file, other_index * kBlockSize, kBlockSize, EncodePartitionLabel(*copies.at(index))));
@@ -85,8 +125,9 @@ Result<void> WriteLabel(const DiskFile& file, const PartitionLabel& label) {
 }
 
 // Returns kNotFound if the disk stays undivided.
-Result<PartitionLabel> ReadOrWriteLabel(const DiskFile& file, uint32_t new_partition_count) {
-  Result<PartitionLabel> label = ReadLabel(file);
+Result<PartitionLabel> ReadOrWriteLabel(const DiskFile& file, uint32_t new_partition_count,
+                                        const SuperblockPredicate& is_store_in_use) {
+  Result<PartitionLabel> label = ReadLabel(file, is_store_in_use);
   const uint64_t usable_size = file.size - std::min(file.size, kFirstPartitionOffset);
   const uint64_t count = std::min<uint64_t>(new_partition_count, usable_size / kMinDiskSize);
   if (label || label.error().code != ErrorCode::kNotFound || count < 2) return label;
@@ -105,8 +146,9 @@ DiskPartition MakeSinglePartition(DiskFile file) {
   return {std::make_shared<const DiskFile>(std::move(file)), 0, size};
 }
 
-Result<std::vector<DiskPartition>> OpenPartitions(DiskFile file, uint32_t new_partition_count) {
-  const Result<PartitionLabel> label = ReadOrWriteLabel(file, new_partition_count);
+Result<std::vector<DiskPartition>> OpenPartitions(DiskFile file, uint32_t new_partition_count,
+                                                  const SuperblockPredicate& is_store_in_use) {
+  const Result<PartitionLabel> label = ReadOrWriteLabel(file, new_partition_count, is_store_in_use);
   if (!label && label.error().code != ErrorCode::kNotFound) return ForwardError(label);
   const DiskPartition whole = MakeSinglePartition(std::move(file));
   if (!label) return std::vector{whole};

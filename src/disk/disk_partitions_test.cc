@@ -26,7 +26,8 @@ class DiskPartitionsTest : public testing::TestWithParam<std::string> {
   void TearDown() override { std::filesystem::remove_all(directory_); }
 
   Result<std::vector<DiskPartition>> OpenDisk(uint32_t new_partition_count) {
-    return OpenPartitions(PrepareDiskFile({path_}).value(), new_partition_count);
+    return OpenPartitions(PrepareDiskFile({path_}).value(), new_partition_count,
+                          [this](std::string_view, uint64_t) { return are_stores_in_use_; });
   }
   void WriteBytes(uint64_t offset, const std::string& bytes) {
     std::fstream(path_, std::ios::in | std::ios::out).seekp(static_cast<std::streamoff>(offset)) << bytes;
@@ -44,6 +45,7 @@ class DiskPartitionsTest : public testing::TestWithParam<std::string> {
 
   std::string directory_ = GetParam() + "/fairfs-disk-test-XXXXXX";
   std::string path_;
+  bool are_stores_in_use_ = true;
   std::unique_ptr<EventLoop> loop_ = EventLoop::Create();
 };
 
@@ -76,6 +78,37 @@ TEST_P(DiskPartitionsTest, OneDamagedCopyOfTheLabelIsRestored) {
   WriteBytes(13, "x");
   WriteBytes(kBlockSize, "x");
   EXPECT_ERROR(OpenDisk(2), ErrorCode::kCorrupt);
+}
+
+TEST_P(DiskPartitionsTest, PartitionTableBesideALabelIsRefusedUnchanged) {
+  ASSERT_OK(OpenDisk(2));
+  const std::string labels = ReadBytes(0, 2 * kBlockSize);
+  // fdisk overwrites the first copy, and sfdisk the second.
+  for (const uint64_t offset : {uint64_t{0}, kBlockSize}) {
+    WriteBytes(0, labels);
+    WriteBytes(offset, std::string(512, '\0'));
+    WriteBytes(510, "\x55\xaa");
+    const std::string expected = ReadBytes(0, kMiB);
+    EXPECT_ERROR(OpenDisk(2), ErrorCode::kInvalidArgument);
+    EXPECT_TRUE(ReadBytes(0, kMiB) == expected);
+  }
+}
+
+TEST_P(DiskPartitionsTest, ForeignHeaderOnAnUnusedDiskIsRefusedUnchanged) {
+  are_stores_in_use_ = false;
+  ASSERT_OK(OpenDisk(2));
+  const std::string header = ReadBytes(0, kMiB);
+  for (const uint64_t offset : {kKiB, kBlockSize, 64 * kKiB}) {
+    WriteBytes(offset, "header");
+    const std::string expected = ReadBytes(0, kMiB);
+    EXPECT_ERROR(OpenDisk(2), ErrorCode::kInvalidArgument);
+    EXPECT_TRUE(ReadBytes(0, kMiB) == expected);
+    WriteBytes(0, header);
+  }
+  // The state after a crash between the writes of the two copies.
+  WriteBytes(kBlockSize, std::string(kBlockSize, '\0'));
+  ASSERT_OK(OpenDisk(2));
+  EXPECT_TRUE(ReadBytes(0, kMiB) == header);
 }
 
 TEST_P(DiskPartitionsTest, ShrunkenDiskIsRefused) {

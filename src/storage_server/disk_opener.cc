@@ -4,6 +4,7 @@
 
 #include "common/shard_assignment.h"
 #include "disk/controlled_device.h"
+#include "store/format.h"
 
 namespace fairfs {
 namespace {
@@ -15,6 +16,11 @@ constexpr Duration kReopenInterval = 1s;  // A dead disk may stay in its bay for
 bool IsTransient(ErrorCode code) {
   return code == ErrorCode::kNotFound || code == ErrorCode::kUnavailable ||
          code == ErrorCode::kPermissionDenied || code == ErrorCode::kIoError;
+}
+
+bool IsStoreInUse(std::string_view block, uint64_t partition_size) {
+  const Result<store::Superblock> superblock = store::DecodeSuperblock(block, partition_size);
+  return superblock && !superblock->is_retired;
 }
 
 }  // namespace
@@ -54,7 +60,7 @@ Result<std::vector<DiskOpener::DeviceFactory>> DiskOpener::OpenDisk() const {
   if (disk_.model) controlled = OpenControlledDisk(*file, BuildDiskModel(*disk_.model));
   FAIRFS_RETURN_IF_ERROR(controlled);
   const Result<std::vector<DiskPartition>> partitions =
-      OpenPartitions(std::move(*file), is_known ? 1 : GetPartitionCount(disk_));
+      OpenPartitions(std::move(*file), is_known ? 1 : GetPartitionCount(disk_), IsStoreInUse);
   FAIRFS_RETURN_IF_ERROR(partitions);
   if (is_known && partitions->size() != known_partition_count_) {
     return MakeError(

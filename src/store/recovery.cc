@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "common/codec.h"
+#include "disk/boot_signature.h"
 #include "store/blob_reader.h"
 #include "store/direct_scheduler.h"
 #include "store/log_reader.h"
@@ -101,6 +102,17 @@ class Recovery {
     if (copies[0] || copies[1]) {
       const uint32_t newest =
           !copies[1] || (copies[0] && copies[0]->update_count > copies[1]->update_count) ? 0 : 1;
+      // One copy can survive a partition table or another program's header, which no torn write resembles.
+      const bool is_other_foreign = blocks[1 - newest] && !copies[1 - newest] &&
+                                    copies[1 - newest].error().code == ErrorCode::kNotFound;
+      if (is_other_foreign && blocks[0] && HasBootSignature(blocks[0]->view()))
+        return Finish(MakeError(ErrorCode::kInvalidArgument, "the disk has a DOS or GPT partition table"));
+      if (is_other_foreign && copies[newest]->is_retired) {
+        return Finish(
+            MakeError(ErrorCode::kInvalidArgument,
+                      "the disk has been removed from the cluster, and has foreign data at address {}",
+                      (1 - newest) * kBlockSize));
+      }
       // A copy that stays unreadable has been overwritten, so it cannot return with older contents.
       const Result<Buffer>& other = blocks[1 - newest];
       if (other ? other->view() == blocks[newest]->view() : rewrite_count_ != 0) {

@@ -360,6 +360,26 @@ TEST_F(StoreDamageTest, ForeignDiskIsRefusedUnchanged) {
   }
 }
 
+TEST_F(StoreDamageTest, PartitionTableBesideASuperblockIsRefusedUnchanged) {
+  WritePieces(2);
+  Close();
+  WriteDurably(0,
+               Buffer::CopyFrom(std::string(510, '\0') + "\x55\xaa" + std::string(kBlockSize - 512, '\0')));
+  EXPECT_ERROR(Open(), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(device->counters().write_count, 0);
+}
+
+TEST_F(StoreDamageTest, ForeignHeaderOnARetiredDiskIsRefusedUnchanged) {
+  WritePieces(2);
+  Close();
+  store::Superblock superblock = ReadSuperblock();
+  superblock.is_retired = true;
+  WriteDurably(0, store::EncodeSuperblock(superblock));
+  WriteDurably(kBlockSize, Buffer::CopyFrom(std::string(kBlockSize, 'x')));
+  EXPECT_ERROR(Open(), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(device->counters().write_count, 0);
+}
+
 TEST_F(StoreDamageTest, OtherFormatVersionIsRefused) {
   std::string block = "fairfs-d" + Encode(store::kFormatVersion + 1);
   block += Encode(ComputeChecksum(block));
