@@ -119,8 +119,8 @@ int fairfs_truncate(fairfs_client* client, const char* path, uint64_t size, cons
 int fairfs_set_attributes(fairfs_client* client, const char* path, const fairfs_attribute_changes* changes,
                           const fairfs_call_options* call);
 /* Gives a new directory the owner, group, mode, ACLs and readable user attributes of the directory `source`,
- * and its layout if it has one. A caller who may not set the owner stays the owner. One who may not set the
- * group grants nobody else new access. */
+ * and the layout, pools and trash times that it has. A caller who may not set the owner stays the owner. One
+ * who may not set the group grants nobody else new access. */
 int fairfs_copy_permissions(fairfs_client* client, const char* source, const char* destination,
                             const fairfs_call_options* call);
 

@@ -144,6 +144,8 @@ Result<EmptyReply> Execute(Operation& operation, const SetTrashPolicyRequest& re
 Result<TrashPolicy> Execute(Operation& operation, const GetTrashPolicyRequest& request) {
   const Result<Inode> inode = ResolveDirectory(operation, request.path);
   if (!inode) return ForwardError(inode);
+  if (request.omits_inherited)
+    return inode->trash ? TrashPolicy{inode->trash->retention, inode->trash->min_age} : TrashPolicy();
   const Ancestry ancestry = ReadAncestry(operation.transaction, *inode);
   return TrashPolicy{ancestry.retention, ancestry.min_age};
 }

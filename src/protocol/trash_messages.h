@@ -29,12 +29,13 @@ struct SetTrashPolicyRequest {
   TrashPolicy policy;
 };
 
-// The reply has both fields.
 struct GetTrashPolicyRequest {
+  static constexpr size_t kRequiredFieldCount = 2;
   FAIRFS_METADATA_REQUEST(871, TrashPolicy, false, kNamespace);
 
   RequestContext context;
   PathReference path;
+  bool omits_inherited = false;  // Otherwise the reply has both fields.
 };
 
 // Names one removal.

@@ -1,63 +1,78 @@
 // fairfs_copy_permissions.
-#include <sys/stat.h>
-
-#include <algorithm>
-
+#include "client/access_rights.h"
 #include "client/c_interface/conversions.h"
 #include "client/threaded_client.h"
 #include "protocol/namespace_messages.h"
+#include "protocol/trash_messages.h"
 
 using namespace fairfs;
 
 namespace {
 
-// Returns false if the caller may not make the change.
-Result<bool> TrySetAttributes(Client& client, const std::string& path, const AttributeChanges& changes,
-                              const CallOptions& options) {
-  const Result<void> changed = client.SetAttributes(path, changes, options);
-  if (!changed && changed.error().code != ErrorCode::kNotPermitted) return ForwardError(changed);
-  return changed.has_value();
+Result<void> CopyUserAttributes(ClientRuntime& runtime, FileId source, FileId destination,
+                                const CallOptions& options) {
+  const auto listing = runtime.CallMetadata(ListExtendedAttributesRequest{.path = {source}}, options);
+  if (!listing) return ForwardError(listing);
+  for (const std::string& name : listing->names) {
+    if (!name.starts_with("user.")) continue;
+    const auto reply =
+        runtime.CallMetadata(GetExtendedAttributeRequest{.path = {source}, .name = name}, options);
+    // Unlike an ACL, a user attribute needs read permission.
+    if (!reply && reply.error().code == ErrorCode::kPermissionDenied) continue;
+    if (!reply) return ForwardError(reply);
+    FAIRFS_RETURN_IF_ERROR(runtime.CallMetadata(
+        SetExtendedAttributeRequest{.path = {destination}, .name = name, .value = reply->value}, options));
+  }
+  return {};
 }
 
-Result<void> CopyPermissions(Client& source_client, const std::string& source, Client& client,
-                             const std::string& destination, const CallOptions& options) {
-  const Result<FileAttributes> attributes = source_client.Stat(source, /*follow_symlink=*/true, options);
-  if (!attributes) return ForwardError(attributes);
-  if (attributes->type != FileType::kDirectory)
-    return MakeError(ErrorCode::kNotDirectory, "the source {} is not a directory", source);
-  const Result<std::vector<std::string>> names = source_client.ListExtendedAttributes(source, options);
-  if (!names) return ForwardError(names);
-  const auto copy_attribute = [&](const std::string& name) -> Result<void> {
-    const Result<std::string> value = source_client.GetExtendedAttribute(source, name, options);
-    // Unlike an ACL, a user attribute needs read permission.
-    if (!value && value.error().code == ErrorCode::kPermissionDenied && name.starts_with("user.")) return {};
-    if (!value) return ForwardError(value);
-    return client.SetExtendedAttribute(destination, name, *value, options);
-  };
-  for (const std::string& name : *names) {
-    if (name.starts_with("user.")) FAIRFS_RETURN_IF_ERROR(copy_attribute(name));
+// `destination` keeps what it has inherited where `source` has no setting.
+Result<void> CopyLayout(ClientRuntime& runtime, FileId source, FileId destination,
+                        const CallOptions& options) {
+  const Result<PoolChoices> pools = runtime.CallMetadata(GetPoolPolicyRequest{.path = {source}}, options);
+  if (!pools) return ForwardError(pools);
+  Result<LayoutPolicy> policy = runtime.CallMetadata(GetLayoutPolicyRequest{.path = {source}}, options);
+  if (policy && policy->stripe_unit == 0 && policy->stripe_count == 0 && policy->servers.empty()) {
+    if (pools->write_pool.is_default && pools->capacity_pool.is_default) return {};
+    policy = runtime.CallMetadata(GetLayoutPolicyRequest{.path = {destination}}, options);
   }
-  const Result<Layout> layout = source_client.GetLayout(source, options);
-  if (!layout) return ForwardError(layout);
-  if (layout->stripe_unit != 0 || layout->stripe_count != 0 || !layout->servers.empty())
-    FAIRFS_RETURN_IF_ERROR(client.SetLayout(destination, *layout, options));
-  const Result<bool> has_group = TrySetAttributes(client, destination, {.gid = attributes->gid}, options);
-  if (!has_group) return ForwardError(has_group);
-  for (const std::string_view name : {kDefaultAclAttribute, kAccessAclAttribute}) {
-    // The destination may have inherited an ACL that the source lacks.
-    FAIRFS_RETURN_IF_ERROR(*has_group && std::ranges::count(*names, name) != 0
-                               ? copy_attribute(std::string(name))
-                               : client.SetExtendedAttribute(destination, std::string(name), {}, options));
-  }
-  uint32_t mode = attributes->mode & ALLPERMS;
-  if (!*has_group) {
-    // Whoever the source's group class restricts now belongs to the class of others.
-    const uint32_t other_bits = std::ranges::count(*names, kAccessAclAttribute) != 0 ? 0 : mode >> 3;
-    mode &= S_ISUID | S_ISVTX | S_IRWXU | (other_bits & S_IRWXO);
-    mode |= (mode & S_IRWXO) << 3;  // The destination's group had at least these permissions.
-  }
-  FAIRFS_RETURN_IF_ERROR(client.SetAttributes(destination, {.mode = mode}, options));
-  FAIRFS_RETURN_IF_ERROR(TrySetAttributes(client, destination, {.uid = attributes->uid}, options));
+  if (!policy) return ForwardError(policy);
+  SetLayoutPolicyRequest request{.path = {destination}, .policy = std::move(*policy)};
+  if (!pools->write_pool.is_default) request.write_pool = pools->write_pool.name;
+  if (!pools->capacity_pool.is_default) request.capacity_pool = pools->capacity_pool.name;
+  FAIRFS_RETURN_IF_ERROR(runtime.CallMetadata(std::move(request), options));
+  return {};
+}
+
+// As after a rename, a time that `source` only inherits follows the new parent.
+Result<void> CopyTrashPolicy(ClientRuntime& runtime, FileId source, FileId destination,
+                             const CallOptions& options) {
+  Result<TrashPolicy> policy =
+      runtime.CallMetadata(GetTrashPolicyRequest{.path = {source}, .omits_inherited = true}, options);
+  if (!policy) return ForwardError(policy);
+  if (!policy->retention && !policy->min_age) return {};
+  if (runtime.caller().credentials.uid != 0 && policy->retention > kMaxUserTrashRetention)
+    policy->retention = kMaxUserTrashRetention;
+  FAIRFS_RETURN_IF_ERROR(
+      runtime.CallMetadata(SetTrashPolicyRequest{.path = {destination}, .policy = *policy}, options));
+  return {};
+}
+
+Result<void> CopyPermissions(ClientRuntime& runtime, const PathReference& source_path,
+                             const PathReference& destination_path, const CallOptions& options) {
+  const auto source = runtime.CallMetadata(StatRequest{.path = source_path, .follow_symlink = true}, options);
+  if (!source) return ForwardError(source);
+  if (source->type != FileType::kDirectory)
+    return MakeError(ErrorCode::kNotDirectory, "the source {} is not a directory", source_path.path);
+  const auto destination =
+      runtime.CallMetadata(StatRequest{.path = destination_path, .follow_symlink = true}, options);
+  if (!destination) return ForwardError(destination);
+  const FileId id{destination->inode};
+  for (const auto copy : {CopyUserAttributes, CopyLayout, CopyTrashPolicy})
+    FAIRFS_RETURN_IF_ERROR(copy(runtime, FileId{source->inode}, id, options));
+  FAIRFS_RETURN_IF_ERROR(CopyAccessRights(runtime, *source, id, options));
+  const auto changed = runtime.CallMetadata(SetAttributesRequest{.path = {id}, .uid = source->uid}, options);
+  if (!changed && changed.error().code != ErrorCode::kNotPermitted) return ForwardError(changed);
   return {};
 }
 
@@ -73,8 +88,7 @@ int fairfs_copy_permissions_at(fairfs_client* client, uint64_t source_directory,
                                uint64_t destination_directory, const char* destination,
                                const fairfs_call_options* call) {
   FAIRFS_REQUIRE(client != nullptr && source != nullptr && destination != nullptr);
-  return ReportResult(CopyPermissions(*CreateRelativeClient(*client->client, FileId{source_directory}),
-                                      source,
-                                      *CreateRelativeClient(*client->client, FileId{destination_directory}),
-                                      destination, ConvertCallOptions(call)));
+  return ReportResult(CopyPermissions(GetRuntime(*client->client), {FileId{source_directory}, source},
+                                      {FileId{destination_directory}, destination},
+                                      ConvertCallOptions(call)));
 }
