@@ -14,6 +14,7 @@ from fairfs.records import Attributes, Layout
 if TYPE_CHECKING:
     from fairfs.client import Client
 
+_MAX_STRIPE_UNIT = 1 << 20
 _READ, _WRITE, _CREATE, _EXCLUSIVE, _TRUNCATE = 1, 2, 4, 8, 16
 _FLAGS_BY_MODE = {
     "r": _READ,
@@ -194,8 +195,25 @@ class File(io.RawIOBase):
         self._position += byte_count
         return byte_count
 
+    def _read_to_end(self, offset: int, size: int, limit: int | None = None) -> bytes:
+        """Read up to `limit` or the end of the file, which may have grown since it had `size`.
+
+        The bytes of a stripe unit all come from one read, so that they hold no part of an atomic write.
+        """
+        parts: list[bytes] = []
+        end = max(offset, size) + 1  # The extra byte detects the end of a small file without a large buffer.
+        while True:
+            length = max((end if limit is None else min(end, limit)) - offset, 0)
+            data = self.read_at(offset, length)
+            if len(data) < length or (limit is not None and limit <= end):
+                return b"".join([*parts, data])
+            kept_length = max(length - end % _MAX_STRIPE_UNIT, 0)
+            parts.append(data[:kept_length])
+            offset += kept_length
+            end += _MAX_STRIPE_UNIT - end % _MAX_STRIPE_UNIT
+
     def readall(self) -> bytes:
-        data = self.read_at(self._position, max(self.size - self._position, 0))
+        data = self._read_to_end(self._position, self.size)
         self._position += len(data)
         return data
 

@@ -14,7 +14,6 @@ from typing import Any, NamedTuple
 from fsspec import AbstractFileSystem
 from fsspec.callbacks import Callback
 from fsspec.implementations.local import LocalFileSystem
-from fsspec.utils import other_paths
 
 from fairfs._buffered import BufferedFile, Reader
 from fairfs._library import ResolvedPath, map_concurrently
@@ -26,6 +25,7 @@ from fairfs._patterns import (
     list_paths,
     select_directories,
 )
+from fairfs._transfers import COPY_NESTS_DIRECTORIES, is_literal, is_single_path, plan_transfer
 from fairfs.client import Client
 from fairfs.file import File
 from fairfs.records import Attributes
@@ -102,24 +102,25 @@ def _are_paired(sources: Any, destinations: Any) -> bool:
     return all(isinstance(paths, (list, tuple)) for paths in (sources, destinations)) and len(sources) > 1
 
 
-def _transfer_pairs(
-    transfer_file: Callable[..., None],
-    source_filesystem: AbstractFileSystem,
-    sources: Any,
-    destinations: Any,
-    recursive: bool,
-    options: dict[str, Any],
-) -> None:
+def _pair_lists(
+    filesystem: AbstractFileSystem, sources: Any, destinations: Any, recursive: bool, max_depth: int | None
+) -> list[tuple[str, str]]:
     """fsspec 2022.11 sorts the sources but not the destinations, which swaps the files' contents."""
-    callback = Callback.as_callback(options.pop("callback", None))
-    max_depth = options.pop("maxdepth", None)
-    paths = [path for source in sources for path in expand_patterns(source_filesystem, source)]
+    paths = [path for source in list_paths(sources) for path in expand_patterns(filesystem, source)]
     if len(paths) != len(destinations):
         raise ValueError(f"there are {len(paths)} sources but {len(destinations)} destinations")
-    if recursive and not set(paths).issuperset(expand_patterns(source_filesystem, paths, True, max_depth)):
+    if recursive and not set(paths).issuperset(expand_patterns(filesystem, paths, True, max_depth)):
         raise ValueError("the list of destinations does not cover the entries of a source directory")
-    callback.set_size(len(paths))
-    for source, destination in callback.wrap(list(zip(paths, destinations))):
+    return list(zip(paths, destinations))
+
+
+def _transfer_pairs(
+    transfer_file: Callable[..., None], pairs: list[tuple[str, str]], options: dict[str, Any]
+) -> None:
+    callback = Callback.as_callback(options.pop("callback", None))
+    options.pop("maxdepth", None)
+    callback.set_size(len(pairs))
+    for source, destination in callback.wrap(pairs):
         transfer_file(source, destination, **options)
 
 
@@ -262,54 +263,64 @@ class FairfsFileSystem(AbstractFileSystem):
             return super().expand_path(path, recursive, maxdepth, **options)
         return expand_patterns(self, path, recursive, maxdepth)
 
+    def _plan_copy(
+        self, source: Any, filesystem: AbstractFileSystem, destination: Any, recursive: bool, max_depth: Any
+    ) -> list[tuple[str, str]] | None:
+        """Return the pairs of a `copy` or `get` to `filesystem`, or None if fsspec's own are right."""
+        if _are_paired(source, destination):
+            return _pair_lists(self, source, destination, recursive, max_depth)
+        if not is_single_path(destination) or not is_literal(self, source):
+            return None
+        if not has_pattern_characters(source) and not has_trailing_slash(destination):
+            return None
+        nests_directory = COPY_NESTS_DIRECTORIES
+        return plan_transfer(self, source, filesystem, destination, recursive, max_depth, nests_directory)
+
     def copy(
         self, path1: Any, path2: Any, recursive: bool = False, *arguments: Any, **options: Any
     ) -> None:
-        if not _are_paired(path1, path2):
+        # The positions of `maxdepth` and `on_error` depend on fsspec's release.
+        max_depth = next((value for value in arguments if isinstance(value, int)), options.get("maxdepth"))
+        on_error = next((value for value in arguments if isinstance(value, str)), options.get("on_error"))
+        pairs = self._plan_copy(path1, self, path2, recursive, max_depth)
+        if pairs is None:
             return super().copy(path1, path2, recursive, *arguments, **options)
-        ignored_errors = (FileNotFoundError,) if "ignore" in (*arguments, options.get("on_error")) else ()
+        if on_error is None and recursive and is_single_path(path1):
+            on_error = "ignore"
+        ignored_errors = (FileNotFoundError,) if on_error == "ignore" else ()
 
         def copy_file(source: str, destination: str, **file_options: Any) -> None:
             with contextlib.suppress(*ignored_errors):
                 self.cp_file(source, destination, **file_options)
 
-        _transfer_pairs(copy_file, self, path1, path2, recursive, options)
+        _transfer_pairs(copy_file, pairs, options)
 
     def get(
         self, rpath: Any, lpath: Any, recursive: bool = False, callback: Any = None, **options: Any
     ) -> None:
         options["callback"] = Callback.as_callback(callback)
-        if not _are_paired(rpath, lpath):
+        pairs = self._plan_copy(rpath, LocalFileSystem(), lpath, recursive, options.get("maxdepth"))
+        if pairs is None:
             return super().get(rpath, lpath, recursive, **options)
-        _transfer_pairs(self.get_file, self, rpath, lpath, recursive, options)
+        _transfer_pairs(self.get_file, pairs, options)
 
     def put(
         self, lpath: Any, rpath: Any, recursive: bool = False, callback: Any = None, **options: Any
     ) -> None:
-        """fsspec's default would upload `run1` for the local path `run[1]`, and drop the slash of `rpath`."""
+        """fsspec's default would upload `run1` for the local path `run[1]`, and can drop trailing slashes."""
         self._check_trailing_slashes(rpath)
         local_filesystem = LocalFileSystem()
-        callback = Callback.as_callback(callback)
-        if _are_paired(lpath, rpath):
-            options["callback"] = callback
-            return _transfer_pairs(self.put_file, local_filesystem, lpath, rpath, recursive, options)
+        options["callback"] = Callback.as_callback(callback)
         absolute_paths = [local_filesystem._strip_protocol(item) for item in list_paths(lpath)]
-        if not has_pattern_characters(absolute_paths) and not any(map(has_trailing_slash, list_paths(rpath))):
-            return super().put(lpath, rpath, recursive=recursive, callback=callback, **options)
-        sources = expand_patterns(local_filesystem, lpath, recursive, options.pop("maxdepth", None))
-        if isinstance(rpath, list):
-            destinations = rpath
+        has_slash = any(map(has_trailing_slash, list_paths(lpath) + list_paths(rpath)))
+        if not (_are_paired(lpath, rpath) or has_slash or has_pattern_characters(absolute_paths)):
+            return super().put(lpath, rpath, recursive=recursive, **options)
+        max_depth = options.get("maxdepth")
+        if is_single_path(rpath):
+            pairs = plan_transfer(local_filesystem, lpath, self, rpath, recursive, max_depth)
         else:
-            is_directory = self.isdir(rpath)
-            destinations = [self._strip_protocol(rpath)]
-            if len(sources) > 1:
-                is_nested = is_directory and sources[0] == os.path.commonpath(sources)
-                destinations = other_paths(sources, destinations[0], exists=is_nested)
-            elif is_directory or has_trailing_slash(rpath):
-                destinations = [posixpath.join(destinations[0], os.path.basename(sources[0]))]
-        callback.set_size(len(sources))
-        for source, destination in callback.wrap(list(zip(sources, destinations, strict=True))):
-            self.put_file(source, destination, **options)
+            pairs = _pair_lists(local_filesystem, lpath, rpath, recursive, max_depth)
+        _transfer_pairs(self.put_file, pairs, options)
 
     def get_file(self, rpath: str, lpath: Any, *arguments: Any, **options: Any) -> None:
         if isinstance(lpath, (str, bytes, os.PathLike)):
@@ -556,8 +567,11 @@ class FairfsFileSystem(AbstractFileSystem):
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **options: Any) -> bytes:
         with self._open_raw(path, "rb") as file:
-            start, end, _ = slice(start, end).indices(file.size)
-            return file.read_at(start, max(end - start, 0))
+            size = file.size
+            offset, clipped_end, _ = slice(start, end).indices(size)
+            if end is None or end > size:
+                return file._read_to_end(max(offset, start or 0), size, end)
+            return file.read_at(offset, max(clipped_end - offset, 0))
 
     def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
         """`on_error` covers only missing files: Zarr would fill in a chunk that failed for another reason."""

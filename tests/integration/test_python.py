@@ -582,3 +582,62 @@ def test_get_of_file_onto_itself_is_refused(cluster, mounts):
     result = cluster.run("get", f"/{mounts[0].name}/file", path, check=False)
     assert result.returncode == 1 and "are one file" in result.stderr
     assert path.stat().st_ino == inode
+
+
+def read_tree(filesystem, root):
+    return {path.removeprefix(f"{root}/"): filesystem.cat_file(path) for path in filesystem.find(root)}
+
+
+@pytest.fixture(params=["copy", "get", "put"])
+def transfer(request, filesystem, directory, tmp_path):
+    """The method, and the file system and the directory of both its source and its destination."""
+    local, remote = (fsspec.filesystem("file", auto_mkdir=True), str(tmp_path)), (filesystem, directory)
+    sides = {"copy": remote + remote, "get": remote + local, "put": local + remote}
+    return getattr(filesystem, request.param), *sides[request.param]
+
+
+@pytest.mark.parametrize("names", [["run[1]", "run[2]"], ["run_1", "run_2"]])
+def test_fsspec_destination_with_slash_receives_each_directory_by_name(transfer, names):
+    method, source_filesystem, source, destination_filesystem, destination = transfer
+    for name in names:
+        source_filesystem.pipe_file(f"{source}/{name}/field", name.encode())
+        method(f"{source}/{name}", f"{destination}/saved/", recursive=True)
+    expected = {f"{name}/field": name.encode() for name in names}
+    assert read_tree(destination_filesystem, f"{destination}/saved") == expected
+    method(f"{source}/{names[0]}/field", f"{destination}/single")
+    assert destination_filesystem.cat_file(f"{destination}/single") == names[0].encode()
+
+
+@pytest.mark.parametrize("name", ["store", "store[1]"])
+@pytest.mark.parametrize("suffix", ["", "/"])
+def test_fsspec_repeated_transfer_of_source_with_slash_updates_the_copy(transfer, name, suffix):
+    method, source_filesystem, source, destination_filesystem, destination = transfer
+    for version in b"old", b"new":
+        source_filesystem.pipe_file(f"{source}/{name}/chunk", version)
+        method(f"{source}/{name}/", f"{destination}/saved{suffix}", recursive=True)
+    assert read_tree(destination_filesystem, f"{destination}/saved") == {"chunk": b"new"}
+
+
+@pytest.mark.parametrize("old_size", [0, 1000, (1 << 20) - 1, 1 << 20, (1 << 20) + 1000])
+@pytest.mark.parametrize("growth", [1000, 3 << 20])
+@pytest.mark.parametrize("method_name", ["read", "cat", "cat_range"])
+def test_read_to_the_end_includes_a_write_after_the_size_query(
+    client, filesystem, directory, monkeypatch, old_size, growth, method_name
+):
+    path, expected = f"{directory}/file", random.Random(1).randbytes(old_size + growth)
+    filesystem.pipe_file(path, bytes(old_size))
+
+    def get_size_and_overwrite(file):
+        size = file.stat().size
+        with client.open(path, "r+") as writer:
+            writer.write_at(0, expected)
+        return size
+
+    monkeypatch.setattr(fairfs.File, "size", property(get_size_and_overwrite))
+    if method_name == "read":
+        with client.open(path) as file:
+            assert file.read() == expected
+    elif method_name == "cat":
+        assert filesystem.cat(path) == expected
+    else:
+        assert filesystem.cat_file(path, 10, old_size + 2000) == expected[10:][: old_size + 1990]
