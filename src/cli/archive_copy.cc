@@ -1,5 +1,6 @@
 // `put --archive` and `get --archive`: makes a destination equal to a source, and removes nothing from it.
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <sys/stat.h>
@@ -22,6 +23,8 @@ constexpr uint32_t kSetIdBits = S_ISUID | S_ISGID;
 
 using ExtendedAttributes = std::map<std::string, std::string, std::greater<>>;  // ACLs come last.
 using NodeIdentity = std::pair<uint64_t, uint64_t>;
+// With the generation, because a source inode can be freed, and its number reused, during the copy.
+using SourceIdentity = std::pair<NodeIdentity, uint64_t>;
 
 struct Part {
   uint32_t index = 0;
@@ -38,14 +41,29 @@ Result<Part> ParsePart(const std::string& text) {
                    kMaxPartCount);
 }
 
-// Returns the index of the part whose run has made the temporary name `name`.
-std::optional<uint32_t> ParseTemporaryName(std::string_view name) {
+uint64_t HashName(const std::string& name) { return MakeJobId(name).value; }
+
+struct TemporaryName {
+  uint32_t part_index = 0;
+  uint64_t name_hash = 0;  // Of the name that the file is to get.
+};
+
+std::optional<TemporaryName> ParseTemporaryName(std::string_view name) {
   const std::vector<std::string> fields = absl::StrSplit(std::string(name), '.');
-  uint32_t index = 0;
-  if (fields.size() == 4 && fields[0].empty() && fields[1].starts_with("fairfs-") && fields[2] == "part" &&
-      absl::SimpleAtoi(fields[3], &index))
-    return index;
+  TemporaryName parsed;
+  if (fields.size() == 5 && fields[0].empty() && fields[1].starts_with("fairfs-") && fields[2] == "part" &&
+      absl::SimpleAtoi(fields[3], &parsed.part_index) && absl::SimpleAtoi(fields[4], &parsed.name_hash))
+    return parsed;
   return std::nullopt;
+}
+
+// Keeps each "..", which may follow a symlink.
+std::string NormalizeAbsolutePath(const std::string& path) {
+  std::string normalized = "/";
+  for (const std::string& name : std::vector<std::string>(absl::StrSplit(path, '/', absl::SkipEmpty()))) {
+    if (name != ".") normalized = JoinPath(normalized, name);
+  }
+  return normalized;
 }
 
 // Whether the error is particular to one entry, so that the others can still be copied.
@@ -57,7 +75,7 @@ template <typename Source, typename Destination>
 class ArchiveCopier {
  public:
   ArchiveCopier(Client& client, const CopyArguments& arguments, Part part)
-      : session_(client), arguments_(arguments), part_(part) {}
+      : session_(client, /*keeps_access_times=*/true), arguments_(arguments), part_(part) {}
 
   Result<void> Run() {
     const Result<void> copied = session_.tasks().Run([&] { return CopyArgument(); });
@@ -114,8 +132,11 @@ class ArchiveCopier {
       if (path.ends_with('/')) return MakeError(ErrorCode::kNotDirectory, "{} is not a directory", path);
       return CopyInto(*source, open_parent(), name);
     }
+    Result<std::string> source_path = Source::MakeAbsolutePath(arguments_.source);
+    if (!source_path) return ForwardError(source_path);
+    *source_path = NormalizeAbsolutePath(*source_path);
     if (!target) {
-      const Result<bool> is_created = CreateTopDirectory(open_parent(), name, source_name);
+      const Result<bool> is_created = CreateTopDirectory(open_parent(), name, *source_path);
       if (!is_created) return ForwardError(is_created);
       target = Destination::Open(session_, path);
       if (!target) return ForwardError(target);
@@ -127,26 +148,40 @@ class ArchiveCopier {
     if (copies_contents) return CopyDirectory(*source, *target, /*is_new=*/false, 0);
     const Result<std::string> marker = target->GetExtendedAttribute(std::string(kArchiveSourceAttribute));
     if (!marker && !AffectsOneEntry(marker.error().code)) return ForwardError(marker);
-    if (marker && *marker == source_name) return CopyDirectory(*source, *target, /*is_new=*/false, 0);
+    if (marker && *marker == *source_path) return CopyDirectory(*source, *target, /*is_new=*/false, 0);
+    // This is either another source, or the same one under another path, and a wrong guess overwrites files.
+    if (marker && GetBaseName(*marker) == source_name) {
+      return MakeError(ErrorCode::kAlreadyExists,
+                       "{} is a copy of {}, and not of {}; copy {} to update it, or name another destination",
+                       path, *marker, *source_path, JoinPath(arguments_.source, "."));
+    }
     return CopyInto(*source, target, source_name);
   }
 
   // The marker tells later runs, and those of other parts, that this is the copy and not its parent. Returns
   // false if another run has created the directory first.
   Result<bool> CreateTopDirectory(const Result<Destination>& parent, const std::string& name,
-                                  const std::string& source_name) {
+                                  const std::string& source_path) {
     if (!parent) return ForwardError(parent);
-    const std::string temporary = MakeTemporaryName();
+    const std::string temporary = MakeTemporaryName(name);
     const Result<Destination> directory = parent->CreateEntry(temporary, {});
     if (!directory) return ForwardError(directory);
-    Result<void> created = directory->SetExtendedAttribute(std::string(kArchiveSourceAttribute), source_name);
+    Result<void> created = directory->SetExtendedAttribute(std::string(kArchiveSourceAttribute), source_path);
     if (!created && created.error().code == ErrorCode::kUnsupported) {
       created.error().message +=
           fmt::format("; create {} and copy {}", arguments_.destination, JoinPath(arguments_.source, "."));
     }
-    if (created) created = parent->RenameEntry(temporary, name, RenameMode::kNoReplace);
+    std::optional<FileId> renamed_id;
+    if (created) {
+      renamed_id = FileId{directory->attributes().inode};
+      created = parent->RenameEntry(temporary, name, RenameMode::kNoReplace);
+    }
+    if (!created) {
+      created = ResolveFailure(created.error(),
+                               parent->RemoveTemporary(temporary, /*is_directory=*/true, name, renamed_id),
+                               temporary);
+    }
     if (created) return true;
-    std::ignore = parent->RemoveEntry(temporary, /*is_directory=*/true);
     if (created.error().code == ErrorCode::kAlreadyExists || created.error().code == ErrorCode::kNotEmpty)
       return false;
     return ForwardError(created);
@@ -211,7 +246,7 @@ class ArchiveCopier {
     const Result<std::vector<std::string>> attribute_names = copy.ListExtendedAttributes();
     if (!attribute_names) return ForwardError(attribute_names);
     pair->passes_on_attributes = !attribute_names->empty();
-    if (!is_new) FAIRFS_RETURN_IF_ERROR(LoadExistingEntries(*pair));
+    if (!is_new) FAIRFS_RETURN_IF_ERROR(LoadExistingEntries(*pair, *entries));
     pair->pending_count += entries->size();
     for (DirectoryEntry& entry : *entries) {
       session_.tasks().Add([this, pair, entry = std::move(entry)]() -> Result<void> {
@@ -223,14 +258,18 @@ class ArchiveCopier {
     return CompleteEntry(*pair);
   }
 
-  // Also removes the temporary files that a killed run of this part has left.
-  Result<void> LoadExistingEntries(DirectoryPair& pair) {
+  // Also removes the temporary files that a killed run of this part has left. Those for names that the source
+  // lacks belong to a copy of another source, which may be running.
+  Result<void> LoadExistingEntries(DirectoryPair& pair, const std::vector<DirectoryEntry>& source_entries) {
     Result<std::vector<DirectoryEntry>> entries = pair.copy.List();
     if (!entries) return ForwardError(entries);
+    absl::flat_hash_set<uint64_t> name_hashes;
+    for (const DirectoryEntry& entry : source_entries) name_hashes.insert(HashName(entry.name));
     for (DirectoryEntry& entry : *entries) {
-      const std::optional<uint32_t> index = ParseTemporaryName(entry.name);
-      if (index && *index % part_.count == part_.index && !pair.source.FindEntry(entry.name)) {
-        std::ignore = pair.copy.RemoveEntry(entry.name, /*is_directory=*/false);
+      const std::optional<TemporaryName> temporary = ParseTemporaryName(entry.name);
+      if (temporary && temporary->part_index % part_.count == part_.index &&
+          name_hashes.contains(temporary->name_hash) && !name_hashes.contains(HashName(entry.name))) {
+        std::ignore = pair.copy.RemoveTemporary(entry.name, /*is_directory=*/false);
       } else {
         pair.existing_entries[entry.name] = entry;
       }
@@ -242,7 +281,7 @@ class ArchiveCopier {
     FAIRFS_RETURN_IF_ERROR(session_.CheckInterruption());
     const Result<Source> source = parent.source.OpenEntry(entry);
     if (!source) return ForwardError(source);
-    const uint64_t path_hash = MixBits(parent.path_hash + MakeJobId(entry.name).value);
+    const uint64_t path_hash = MixBits(parent.path_hash + HashName(entry.name));
     const auto found = parent.existing_entries.find(entry.name);
     if (found == parent.existing_entries.end())
       return CopyEntry(parent, *source, entry.name, nullptr, path_hash);
@@ -271,11 +310,19 @@ class ArchiveCopier {
     return {};
   }
 
+  static Result<SourceIdentity> GetSourceIdentity(const Source& source) {
+    const Result<uint64_t> generation = source.GetGeneration();
+    if (!generation) return ForwardError(generation);
+    return SourceIdentity{source.GetIdentity(), *generation};
+  }
+
   Result<void> CopyLinkedNode(const DirectoryPair& parent, const Source& source, const std::string& name,
                               const Destination* existing) {
+    const Result<SourceIdentity> identity = GetSourceIdentity(source);
+    if (!identity) return ForwardError(identity);
     std::promise<Result<CopiedNode>> promise;
     std::unique_lock lock(mutex_);
-    const auto [group, is_first] = link_groups_.try_emplace(source.GetIdentity());
+    const auto [group, is_first] = link_groups_.try_emplace(*identity);
     if (is_first) group->second = {promise.get_future().share(), source.attributes().link_count};
     const std::shared_future<Result<CopiedNode>> future = group->second.copy;
     if (--group->second.remaining_count == 0) link_groups_.erase(group);
@@ -289,37 +336,44 @@ class ArchiveCopier {
       ++unchanged_count_;
       return {};
     }
-    const std::string temporary = MakeTemporaryName();
-    FAIRFS_RETURN_IF_ERROR(Publish(parent, temporary, name, ChangeEntries(parent, [&] {
-                                     return parent.copy.LinkEntry(temporary, first->link_source);
-                                   })));
+    const std::string temporary = MakeTemporaryName(name);
+    const Result<void> linked =
+        ChangeEntries(parent, [&] { return parent.copy.LinkEntry(temporary, first->link_source); });
+    FAIRFS_RETURN_IF_ERROR(Publish(parent, temporary, name,
+                                   linked ? Result<NodeIdentity>(first->identity) : ForwardError(linked)));
     ++copied_count_;
     return {};
   }
 
   // Renames `temporary` to `name` if it has been created, and otherwise removes it.
   Result<void> Publish(const DirectoryPair& parent, const std::string& temporary, const std::string& name,
-                       Result<void> result) {
-    if (result)
-      result = ChangeEntries(parent,
-                             [&] { return parent.copy.RenameEntry(temporary, name, RenameMode::kReplace); });
-    if (!result)
-      std::ignore =
-          ChangeEntries(parent, [&] { return parent.copy.RemoveEntry(temporary, /*is_directory=*/false); });
-    return result;
+                       const Result<NodeIdentity>& created) {
+    const auto rename = [&] { return parent.copy.RenameEntry(temporary, name, RenameMode::kReplace); };
+    const Result<void> renamed = created ? ChangeEntries(parent, rename) : ForwardError(created);
+    if (renamed) return {};
+    const std::optional<FileId> renamed_id = created ? std::optional(FileId{created->second}) : std::nullopt;
+    const Result<bool> is_renamed = ChangeEntries(parent, [&] {
+      return parent.copy.RemoveTemporary(temporary, /*is_directory=*/false, name, renamed_id);
+    });
+    return ResolveFailure(renamed.error(), is_renamed, temporary);
   }
 
-  // Returns the result of `change`. Each other part may once have given the directory a final mode that
-  // denies it.
   template <typename Change>
   auto ChangeEntries(const DirectoryPair& parent, Change change) -> decltype(change()) {
+    return ChangeCopy(parent.source, parent.copy, change);
+  }
+
+  // Returns the result of `change`. Each other part may twice give a directory permissions that deny it: with
+  // its ACL, and with its final mode.
+  template <typename Change>
+  auto ChangeCopy(const Source& source, const Destination& copy, Change change) -> decltype(change()) {
+    const FileAttributes& expected = source.attributes();
+    const bool may_be_denied = expected.type == FileType::kDirectory && (expected.mode & S_IRWXU) != S_IRWXU;
     auto result = change();
-    for (uint32_t count = 1;
-         count < part_.count && !result && result.error().code == ErrorCode::kPermissionDenied &&
-         (parent.source.attributes().mode & S_IRWXU) != S_IRWXU;
+    for (uint32_t count = 0; may_be_denied && count < 2 * (part_.count - 1) && !result &&
+                             result.error().code == ErrorCode::kPermissionDenied;
          ++count) {
-      FAIRFS_RETURN_IF_ERROR(
-          parent.copy.Change({.mode = S_IRWXU | (parent.copy.attributes().mode & ACCESSPERMS)}));
+      FAIRFS_RETURN_IF_ERROR(copy.Change({.mode = S_IRWXU | (copy.attributes().mode & ACCESSPERMS)}));
       result = change();
     }
     return result;
@@ -338,9 +392,10 @@ class ArchiveCopier {
       session_.CountFile();
       return CopiedNode{existing->GetLinkSource(existing->path()), existing->GetIdentity()};
     }
-    const std::string temporary = MakeTemporaryName();
+    const std::string temporary = MakeTemporaryName(name);
     const Result<Destination> copy = CreateCopy(parent, source, temporary);
-    FAIRFS_RETURN_IF_ERROR(Publish(parent, temporary, name, copy ? Result<void>() : ForwardError(copy)));
+    FAIRFS_RETURN_IF_ERROR(Publish(parent, temporary, name,
+                                   copy ? Result<NodeIdentity>(copy->GetIdentity()) : ForwardError(copy)));
     ++copied_count_;
     if (source.attributes().type == FileType::kRegular) copied_bytes_ += source.attributes().size;
     session_.CountFile();
@@ -361,9 +416,11 @@ class ArchiveCopier {
         std::tie(actual.uid, actual.gid, actual.mode) != std::tie(expected.uid, expected.gid, expected.mode))
       return false;
     if (actual.link_count > 1) {
+      const Result<SourceIdentity> identity = GetSourceIdentity(source);
+      if (!identity) return ForwardError(identity);
       const std::lock_guard lock(mutex_);
-      const auto entry = link_owners_.try_emplace(existing.GetIdentity(), source.GetIdentity()).first;
-      if (entry->second != source.GetIdentity()) return false;
+      if (link_owners_.try_emplace(existing.GetIdentity(), *identity).first->second != *identity)
+        return false;
     }
     if (expected.type == FileType::kSymlink) {
       const Result<std::string> expected_target = source.ReadLink();
@@ -442,13 +499,15 @@ class ArchiveCopier {
     if (*actual == *expected) return false;
     if (const uint32_t mode = copy.attributes().mode; !is_root_ && (mode & S_IWUSR) == 0)
       FAIRFS_RETURN_IF_ERROR(copy.Change({.mode = mode | S_IWUSR}));
+    const auto set_attribute = [&](const std::string& name, const std::optional<std::string>& value) {
+      return ChangeCopy(source, copy, [&] { return copy.SetExtendedAttribute(name, value); });
+    };
     for (const auto& [name, value] : *actual) {
-      if (!expected->contains(name)) FAIRFS_RETURN_IF_ERROR(copy.SetExtendedAttribute(name, std::nullopt));
+      if (!expected->contains(name)) FAIRFS_RETURN_IF_ERROR(set_attribute(name, std::nullopt));
     }
     for (const auto& [name, value] : *expected) {
       const auto old = actual->find(name);
-      if (old == actual->end() || old->second != value)
-        FAIRFS_RETURN_IF_ERROR(copy.SetExtendedAttribute(name, value));
+      if (old == actual->end() || old->second != value) FAIRFS_RETURN_IF_ERROR(set_attribute(name, value));
     }
     return true;
   }
@@ -485,8 +544,8 @@ class ArchiveCopier {
     ++omission_counts_[omission];
   }
 
-  std::string MakeTemporaryName() {
-    return fmt::format("{}.{}", session_.MakeTemporaryPath(""), part_.index);
+  std::string MakeTemporaryName(const std::string& name) {
+    return fmt::format("{}.{}.{}", session_.MakeTemporaryPath(""), part_.index, HashName(name));
   }
 
   CopySession session_;
@@ -500,8 +559,8 @@ class ArchiveCopier {
   std::atomic<uint64_t> unchanged_count_ = 0;
   std::atomic<uint64_t> failed_count_ = 0;
   std::mutex mutex_;
-  absl::flat_hash_map<NodeIdentity, LinkGroup> link_groups_;
-  absl::flat_hash_map<NodeIdentity, NodeIdentity>
+  absl::flat_hash_map<SourceIdentity, LinkGroup> link_groups_;
+  absl::flat_hash_map<NodeIdentity, SourceIdentity>
       link_owners_;  // The source of each kept copy with several names.
   std::map<std::string, uint64_t> omission_counts_;
 };
@@ -516,6 +575,10 @@ Result<void> CopyArchive(Client& client, const CopyArguments& arguments) {
 }  // namespace
 
 Result<void> PutArchive(Client& client, const CopyArguments& arguments) {
+  if (FindNamedDescriptor(arguments.source)) {
+    return MakeError(ErrorCode::kInvalidArgument, "--archive cannot read the stream {}; omit the option",
+                     arguments.source);
+  }
   return CopyArchive<LocalNode, RemoteNode>(client, arguments);
 }
 

@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
@@ -30,6 +31,24 @@ std::string NormalizeDecimal(std::string& text) {
   }
   text.erase(0, std::min(text.find_first_not_of('0'), text.size() - 1));
   return {};
+}
+
+// CLI11 gives an option that lacks its value the next argument, even after "--name=" and even if that is an
+// option. An empty shell variable could so consume --dry-run.
+void CheckOptionValues(const CLI::App& app, const std::vector<std::string_view>& arguments) {
+  for (const CLI::Option* option : app.parse_order()) {
+    if (option->get_positional() || option->get_items_expected_max() == 0) continue;
+    for (size_t index = 0; index + 1 < arguments.size(); ++index) {
+      std::string name(arguments[index]);
+      const bool is_empty = name.ends_with('=');
+      if (is_empty) name.pop_back();
+      const std::string_view value = arguments[index + 1];
+      const bool is_option = value.size() > 1 && value[0] == '-' && !absl::ascii_isdigit(value[1]);
+      if (name.starts_with('-') && option->check_name(name) && (is_empty || is_option))
+        throw CLI::ArgumentMismatch(fmt::format("{} lacks its value before '{}'", name, value));
+    }
+  }
+  for (const CLI::App* subcommand : app.get_subcommands()) CheckOptionValues(*subcommand, arguments);
 }
 
 }  // namespace
@@ -81,6 +100,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   for (const auto register_commands : GetRegistry().functions) register_commands(Command(app));
   try {
     app.parse(argument_count, arguments);
+    CheckOptionValues(app, {arguments, arguments + argument_count});
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageExitStatus;
   }

@@ -46,6 +46,14 @@ void HandleInterruption(int) {
 
 }  // namespace
 
+Result<void> ResolveFailure(Error failure, const Result<bool>& is_renamed,
+                            const std::string& temporary_path) {
+  if (is_renamed && *is_renamed) return {};
+  if (!is_renamed && ClassifyError(is_renamed.error().code) != ErrorClass::kPermanent)
+    failure.message += fmt::format("; {} may remain", GetBaseName(temporary_path));
+  return tl::unexpected(std::move(failure));
+}
+
 std::optional<std::string> ChooseDestination(const CopyArguments& arguments, bool is_destination_directory,
                                              bool is_source_directory) {
   const std::string name = GetBaseName(arguments.source);
@@ -97,9 +105,10 @@ std::optional<int> FindNamedDescriptor(const std::string& path) {
   return std::nullopt;
 }
 
-CopySession::CopySession(Client& client)
+CopySession::CopySession(Client& client, bool keeps_access_times)
     : client_(client),
       options_{.cancellation = std::make_shared<CancellationToken>()},
+      keeps_access_times_(keeps_access_times),
       tasks_(ChooseFileThreadCount()),
       next_temporary_id_(uint64_t{std::random_device()()} << 32) {
   interruption_token = options_.cancellation.get();
@@ -198,6 +207,33 @@ Result<void> CopySession::CopyChunks(File& file, uint64_t size, const std::vecto
 
 std::string CopySession::MakeTemporaryPath(const std::string& path) {
   return fmt::format("{}.fairfs-{:016x}.part", path.substr(0, path.rfind('/') + 1), next_temporary_id_++);
+}
+
+// Only a leader knows the outcome of an interrupted rename, and the exit status must tell it.
+template <typename Request>
+Result<typename Request::Reply> CopySession::CallForCleanup(const Request& request, bool waits_for_leader) {
+  ClientRuntime& runtime = GetRuntime(client_);
+  Result<typename Request::Reply> reply = runtime.CallMetadata(request, kCleanupOptions);
+  if (reply || !waits_for_leader || ClassifyError(reply.error().code) == ErrorClass::kPermanent) return reply;
+  std::call_once(leader_wait_flag_, [&] {
+    RestoreSignalActions();
+    std::cerr << "waiting for a metadata leader to tell whether the destination was replaced; another "
+                 "signal ends the command\n";
+  });
+  return runtime.CallMetadata(request);
+}
+
+Result<bool> CopySession::RemoveTemporary(const PathReference& temporary, bool is_directory,
+                                          const PathReference& destination,
+                                          std::optional<FileId> renamed_id) {
+  const bool waits_for_leader = renamed_id && !CheckInterruption();
+  // Once `temporary` is gone, an abandoned rename has either taken effect or never will.
+  const auto removed =
+      CallForCleanup(RemoveRequest{.path = temporary, .is_directory = is_directory}, waits_for_leader);
+  if (!removed && removed.error().code != ErrorCode::kNotFound) return ForwardError(removed);
+  if (removed || !renamed_id) return false;
+  const auto current = CallForCleanup(StatRequest{.path = destination}, waits_for_leader);
+  return current && FileId{current->inode} == *renamed_id;
 }
 
 void CopySession::ShowProgress(const std::stop_token& stop) {

@@ -51,13 +51,15 @@ class CopySession {
   static constexpr uint64_t kChunkSize = 4 * kMiB;
   static constexpr uint32_t kChunkThreadCount = 16;  // The chunks of one file that are in flight.
 
-  explicit CopySession(Client& client);
+  explicit CopySession(Client& client, bool keeps_access_times = false);
   ~CopySession();
 
   Client& client() { return client_; }
   ParallelTasks& tasks() { return tasks_; }
   // For every call that an interruption should end.
   const CallOptions& options() const { return options_; }
+  // Whether reads leave the access times of remote files unchanged.
+  bool keeps_access_times() const { return keeps_access_times_; }
   Result<void> CheckInterruption() const;
   // For a copy that has no temporary file, and that may block in a system call.
   void RestoreSignalActions();
@@ -78,13 +80,21 @@ class CopySession {
 
   // Returns an unused name in the directory of `path`.
   std::string MakeTemporaryPath(const std::string& path);
+  // Removes `temporary`, whose creation or rename has failed, and returns whether the rename has taken effect
+  // all the same. `renamed_id` is its inode, if the rename to `destination` has been sent.
+  Result<bool> RemoveTemporary(const PathReference& temporary, bool is_directory,
+                               const PathReference& destination, std::optional<FileId> renamed_id);
 
  private:
+  template <typename Request>
+  Result<typename Request::Reply> CallForCleanup(const Request& request, bool waits_for_leader);
   void ShowProgress(const std::stop_token& stop);
 
   Client& client_;
   const CallOptions options_;
+  const bool keeps_access_times_;
   std::vector<int> handled_signals_;
+  std::once_flag leader_wait_flag_;
   ParallelTasks tasks_;
   std::mutex memory_mutex_;
   std::condition_variable memory_released_;
@@ -94,6 +104,9 @@ class CopySession {
   std::atomic<uint64_t> byte_count_ = 0;
   std::jthread progress_thread_;
 };
+
+// Returns the result of a copy that has ended with `failure`, given that of CopySession::RemoveTemporary.
+Result<void> ResolveFailure(Error failure, const Result<bool>& is_renamed, const std::string& temporary_path);
 
 // Returns the path of the copy, as cp chooses it, or nothing if the destination of a file ends with a slash
 // but is not a directory.

@@ -44,19 +44,44 @@ Result<void> WriteNonzeroBlocks(int output, const std::string& local, uint64_t o
   return {};
 }
 
+tl::unexpected<Error> MakeShrinkError() {
+  return MakeError(ErrorCode::kIoError, "the file shrank during the copy");
+}
+
+// Returns ranges whose gaps below `size` were holes while the file had at least that size. A gap can also be
+// what a truncation has just removed, so it counts only if the file stays unchanged during the listing.
 Result<std::vector<DataRange>> ListRemoteDataRanges(const CopySession& session, File& file, uint64_t size) {
+  constexpr int kMaxListingCount = 8;
+  std::optional<FileTime> change_time;
   // A file of one chunk is not worth the request.
-  if (size <= CopySession::kChunkSize) return std::vector<DataRange>{{0, size}};
-  return file.ListDataRanges(session.options());
+  for (int count = 0; size > CopySession::kChunkSize && count < kMaxListingCount; ++count) {
+    Result<std::vector<DataRange>> ranges = file.ListDataRanges(session.options());
+    if (!ranges || (!ranges->empty() && ranges->front().begin == 0 && ranges->front().end >= size))
+      return ranges;
+    const Result<FileAttributes> attributes = file.Stat(session.options());
+    if (!attributes) return ForwardError(attributes);
+    if (attributes->size < size) return MakeShrinkError();
+    if (std::exchange(change_time, attributes->change_time) == attributes->change_time) return ranges;
+  }
+  return std::vector<DataRange>{{0, size}};
+}
+
+Result<void> ReadRemote(const CopySession& session, File& file, uint64_t offset, std::span<char> data) {
+  const Result<size_t> length = file.Read(offset, data, session.options());
+  if (!length) return ForwardError(length);
+  if (*length < data.size()) return MakeShrinkError();
+  return {};
 }
 
 Result<void> ProcessChunks(CopySession& session, File& file, bool is_writable, uint64_t size,
                            const std::vector<DataRange>& ranges, const ChunkCopier& process_chunk) {
   const auto open_handle = [&] {
-    return OpenFile(
-        session.client(),
-        {.path = {FileId{file.GetInode()}}, .is_readable = !is_writable, .is_writable = is_writable},
-        session.options());
+    return OpenFile(session.client(),
+                    {.path = {FileId{file.GetInode()}},
+                     .is_readable = !is_writable,
+                     .is_writable = is_writable,
+                     .keeps_access_time = session.keeps_access_times()},
+                    session.options());
   };
   return session.CopyChunks(file, size, ranges, open_handle, process_chunk);
 }
@@ -116,11 +141,17 @@ Result<void> UploadStream(CopySession& session, int input, const struct stat& st
 
 }  // namespace
 
-Result<void> ReadRemote(const CopySession& session, File& file, uint64_t offset, std::span<char> data) {
-  const Result<size_t> length = file.Read(offset, data, session.options());
-  if (!length) return ForwardError(length);
-  if (*length < data.size()) return MakeError(ErrorCode::kIoError, "the file shrank during the copy");
-  return {};
+Result<Buffer> ReadRemoteRange(const CopySession& session, File& file, DataRange range) {
+  const uint64_t min_length = range.end - range.begin;
+  const uint64_t max_length = AlignUp(range.end, uint64_t{kMaxStripeUnit}) - range.begin;
+  // The extra byte detects the end of a small file without a large buffer.
+  for (uint64_t capacity = std::min(min_length + 1, max_length);; capacity = max_length) {
+    const Buffer data = Buffer::Allocate(capacity);
+    const Result<size_t> length = file.Read(range.begin, {data.data(), data.size()}, session.options());
+    if (!length) return ForwardError(length);
+    if (*length < min_length) return MakeShrinkError();
+    if (*length < capacity || capacity == max_length) return data.Slice(0, *length);
+  }
 }
 
 Result<void> UploadData(CopySession& session, int input, const struct stat& status, const std::string& local,
@@ -140,14 +171,24 @@ Result<void> UploadData(CopySession& session, int input, const struct stat& stat
 
 Result<void> DownloadData(CopySession& session, File& file, uint64_t size, int output,
                           const std::string& local) {
-  FAIRFS_RETURN_IF_ERROR(CheckSystemCall(ftruncate(output, static_cast<off_t>(size)), "extend", local));
+  const auto extend = [&](uint64_t new_size) {
+    return CheckSystemCall(ftruncate(output, static_cast<off_t>(new_size)), "extend", local);
+  };
+  FAIRFS_RETURN_IF_ERROR(extend(size));
   const Result<std::vector<DataRange>> ranges = ListRemoteDataRanges(session, file, size);
   if (!ranges) return ForwardError(ranges);
   const auto reservation = session.ReserveMemory(size);
   return ProcessChunks(session, file, /*is_writable=*/false, size, *ranges,
                        [&](File& handle, uint64_t offset, std::span<char> data) -> Result<void> {
-                         FAIRFS_RETURN_IF_ERROR(ReadRemote(session, handle, offset, data));
-                         return WriteNonzeroBlocks(output, local, offset, data);
+                         if (offset + data.size() < size) {
+                           FAIRFS_RETURN_IF_ERROR(ReadRemote(session, handle, offset, data));
+                           return WriteNonzeroBlocks(output, local, offset, data);
+                         }
+                         const Result<Buffer> tail = ReadRemoteRange(session, handle, {offset, size});
+                         if (!tail) return ForwardError(tail);
+                         if (tail->size() > data.size())
+                           FAIRFS_RETURN_IF_ERROR(extend(offset + tail->size()));
+                         return WriteNonzeroBlocks(output, local, offset, tail->view());
                        });
 }
 

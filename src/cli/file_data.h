@@ -4,11 +4,13 @@
 #include <sys/stat.h>
 
 #include "cli/copy_session.h"
+#include "common/buffer.h"
 
 namespace fairfs {
 
-// Fails if the file ends before `data` is full.
-Result<void> ReadRemote(const CopySession& session, File& file, uint64_t offset, std::span<char> data);
+// Fails if the file ends before `range.end`. Continues to the end of the file or of the stripe unit, so that
+// it returns no part of an atomic write that has extended the file since `range.end` was its size.
+Result<Buffer> ReadRemoteRange(const CopySession& session, File& file, DataRange range);
 
 // These close `file`. `local` is the path of the descriptor, for messages.
 

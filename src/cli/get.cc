@@ -58,10 +58,9 @@ class Downloader {
     FAIRFS_RETURN_IF_ERROR(CheckSystemCall(output ? 0 : -1, "open", local));
     const Result<FileAttributes> attributes = (*file)->Stat(session_.options());
     if (!attributes) return ForwardError(attributes);
-    const auto read_chunk = [&](uint64_t offset) -> Result<Buffer> {
-      Buffer data = Buffer::Allocate(std::min(CopySession::kChunkSize, attributes->size - offset));
-      FAIRFS_RETURN_IF_ERROR(ReadRemote(session_, **file, offset, {data.data(), data.size()}));
-      return data;
+    const auto read_chunk = [&](uint64_t offset) {
+      return ReadRemoteRange(session_, **file,
+                             {offset, std::min(offset + CopySession::kChunkSize, attributes->size)});
     };
     std::deque<std::future<Result<Buffer>>> reads;
     for (uint64_t offset = 0; offset < attributes->size || !reads.empty(); reads.pop_front()) {

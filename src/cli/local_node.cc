@@ -1,9 +1,12 @@
+#include <absl/hash/hash.h>
 #include <absl/strings/str_split.h>
 #include <linux/limits.h>
+#include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
 #include <cstdio>
+#include <filesystem>
 
 #include "cli/local_io.h"
 #include "cli/tree_node.h"
@@ -51,12 +54,31 @@ Result<LocalNode> LocalNode::Open(CopySession&, const std::string& path) {
   return Adopt(open(path.c_str(), O_PATH | O_CLOEXEC), path);
 }
 
+Result<std::string> LocalNode::MakeAbsolutePath(const std::string& path) {
+  std::error_code error;
+  std::string absolute_path = std::filesystem::absolute(path, error);
+  if (error) return MakeSystemError(error.value(), "cannot find the absolute path of " + path);
+  return absolute_path;
+}
+
 Result<LocalNode> LocalNode::Adopt(int descriptor, const std::string& path) {
   FAIRFS_RETURN_IF_ERROR(CheckSystemCall(descriptor < 0 ? -1 : 0, "open", path));
   LocalNode node;
   node.descriptor_ = std::make_shared<FileDescriptor>(descriptor);
   node.path_ = path;
   return node.Refresh();
+}
+
+// A file handle would be exact, but NFS and FUSE may give one inode several. Times are as coarse as a clock
+// tick, so other attributes count too.
+Result<uint64_t> LocalNode::GetGeneration() const {
+  struct statx status {};
+  FAIRFS_RETURN_IF_ERROR(CheckSystemCall(
+      statx(descriptor(), "", AT_EMPTY_PATH, STATX_BTIME | STATX_CTIME, &status), "inspect", path_));
+  const statx_timestamp time = (status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : status.stx_ctime;
+  return absl::Hash<std::tuple<int64_t, uint32_t, FileType, uint32_t, uint64_t, int64_t>>()(
+      {time.tv_sec, time.tv_nsec, attributes_.type, attributes_.uid, attributes_.size,
+       attributes_.modification_time.time_since_epoch().count()});
 }
 
 Result<LocalNode> LocalNode::Refresh() const {
@@ -140,10 +162,13 @@ Result<void> LocalNode::RenameEntry(const std::string& name, const std::string& 
   return CheckSystemCall(status, "create", path);
 }
 
-Result<void> LocalNode::RemoveEntry(const std::string& name, bool is_directory) const {
+// A local rename reports its outcome.
+Result<bool> LocalNode::RemoveTemporary(const std::string& name, bool is_directory, const std::string&,
+                                        std::optional<FileId>) const {
   const std::string path = JoinPath(path_, name);
-  return CheckSystemCall(unlinkat(descriptor(), name.c_str(), is_directory ? AT_REMOVEDIR : 0), "remove",
-                         path);
+  FAIRFS_RETURN_IF_ERROR(
+      CheckSystemCall(unlinkat(descriptor(), name.c_str(), is_directory ? AT_REMOVEDIR : 0), "remove", path));
+  return false;
 }
 
 Result<std::string> LocalNode::ReadLink() const {

@@ -30,7 +30,8 @@ Result<LocalInput> OpenInput(const LocalNode& node) {
 
 Result<RemoteInput> OpenInput(CopySession& session, const RemoteNode& node) {
   Result<std::unique_ptr<File>> file =
-      OpenFile(session.client(), {.path = {node.GetId()}}, session.options());
+      OpenFile(session.client(), {.path = {node.GetId()}, .keeps_access_time = session.keeps_access_times()},
+               session.options());
   if (!file) return ForwardError(file);
   const Result<FileAttributes> attributes = (*file)->Stat(session.options());
   if (!attributes) return ForwardError(attributes);

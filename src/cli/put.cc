@@ -9,6 +9,7 @@
 #include "cli/file_data.h"
 #include "cli/local_io.h"
 #include "cli/symlink_check.h"
+#include "client/access_rights.h"
 #include "client/threaded_client.h"
 #include "common/file_descriptor.h"
 
@@ -84,18 +85,43 @@ class Uploader {
     FAIRFS_RETURN_IF_ERROR(
         CheckDistinct({source->descriptor.get()}, remote, "the source and destination are one file"));
     const PathReference temporary = MakeTemporaryPath(remote);
-    return Publish(temporary, remote, WriteFile(*source, temporary, ChooseMode(*source, remote)));
+    return Publish(temporary, remote,
+                   S_ISREG(source->status.st_mode)
+                       ? WriteFile(*source, temporary, source->status.st_mode & kPermissionBits)
+                       : WriteStream(*source, temporary, remote));
   }
 
-  // A stream has no mode that could be kept, and must not make a private file readable.
-  uint32_t ChooseMode(const LocalSource& source, const RemotePath& remote) {
-    if (S_ISREG(source.status.st_mode)) return source.status.st_mode & kPermissionBits;
-    const Result<FileAttributes> existing =
+  // Starts again if another program replaces `remote` meanwhile.
+  Result<void> KeepAccessRights(const RemotePath& remote, FileAttributes replaced, FileId copy) {
+    while (true) {
+      replaced.mode &= ACCESSPERMS;
+      Result<void> copied = CopyAccessRights(runtime_, replaced, copy, session_.options());
+      if (copied || ClassifyError(copied.error().code) != ErrorClass::kPermanent) return copied;
+      const Result<FileAttributes> current =
+          runtime_.CallMetadata(StatRequest{.path = remote.reference}, session_.options());
+      if (!current || current->inode == replaced.inode || current->type != FileType::kRegular) return copied;
+      replaced = *current;
+    }
+  }
+
+  // A stream has no access rights that could be kept, and must not make a private file readable.
+  Result<FileId> WriteStream(const LocalSource& source, const PathReference& temporary,
+                             const RemotePath& remote) {
+    Result<FileAttributes> replaced =
         runtime_.CallMetadata(StatRequest{.path = remote.reference}, session_.options());
-    if (existing && existing->type == FileType::kRegular) return existing->mode & ACCESSPERMS;
-    const mode_t mask = umask(0);
-    umask(mask);
-    return 0644 & ~mask;
+    if (!replaced && replaced.error().code != ErrorCode::kNotFound) return ForwardError(replaced);
+    if (!replaced || replaced->type != FileType::kRegular) {
+      const mode_t mask = umask(0);
+      umask(mask);
+      return WriteFile(source, temporary, 0644 & ~mask);
+    }
+    // This precedes the stream, which can last longer than the replaced file.
+    const Result<std::unique_ptr<File>> file = CreateFile(temporary, S_IRUSR | S_IWUSR);
+    if (!file) return ForwardError(file);
+    const FileId id{(*file)->GetInode()};
+    FAIRFS_RETURN_IF_ERROR(KeepAccessRights(remote, *replaced, id));
+    FAIRFS_RETURN_IF_ERROR(UploadData(session_, source.descriptor.get(), source.status, source.path, **file));
+    return id;
   }
 
   Result<void> PutDirectory(const std::shared_ptr<LocalSource>& source, const RemotePath& remote) {
@@ -176,15 +202,18 @@ class Uploader {
                    symlink ? Result<FileId>(FileId{symlink->inode}) : ForwardError(symlink));
   }
 
+  Result<std::unique_ptr<File>> CreateFile(const PathReference& remote, uint32_t mode) {
+    return OpenFile(client_,
+                    {.path = remote, .is_writable = true, .create = true, .exclusive = true, .mode = mode},
+                    session_.options());
+  }
+
   Result<FileId> WriteFile(const LocalSource& source, const PathReference& remote, uint32_t mode) {
     const struct stat& status = source.status;
     const bool is_regular = S_ISREG(status.st_mode);
     // Further handles need write permission, and writes clear the set-id bits.
     const uint32_t initial_mode = (mode & ACCESSPERMS) | S_IWUSR;
-    const Result<std::unique_ptr<File>> file = OpenFile(
-        client_,
-        {.path = remote, .is_writable = true, .create = true, .exclusive = true, .mode = initial_mode},
-        session_.options());
+    const Result<std::unique_ptr<File>> file = CreateFile(remote, initial_mode);
     if (!file) return ForwardError(file);
     const PathReference inode{FileId{(*file)->GetInode()}};
     FAIRFS_RETURN_IF_ERROR(UploadData(session_, source.descriptor.get(), status, source.path, **file));
@@ -202,42 +231,22 @@ class Uploader {
   Result<void> Publish(const PathReference& temporary, const RemotePath& remote,
                        const Result<FileId>& written) {
     Result<void> renamed = written ? session_.CheckInterruption() : ForwardError(written);
-    const bool is_rename_sent = renamed.has_value();
-    if (is_rename_sent) renamed = Send(RenameRequest{{}, temporary, remote.reference}, session_.options());
+    const std::optional<FileId> renamed_id = renamed ? std::optional(*written) : std::nullopt;
+    if (renamed) renamed = Send(RenameRequest{{}, temporary, remote.reference}, session_.options());
     if (!renamed) {
-      const bool waits_for_leader = is_rename_sent && !session_.CheckInterruption();
-      // Once `temporary` is gone, an abandoned rename has either taken effect or never will.
-      const auto removed = CallForCleanup(RemoveRequest{.path = temporary}, waits_for_leader);
-      if (!removed && ClassifyError(removed.error().code) != ErrorClass::kPermanent) {
-        renamed.error().message += fmt::format("; {} may remain", GetBaseName(temporary.path));
-      } else if (is_rename_sent && !removed && removed.error().code == ErrorCode::kNotFound) {
-        const auto current = CallForCleanup(StatRequest{.path = remote.reference}, waits_for_leader);
-        if (current && FileId{current->inode} == *written) renamed = {};
-      }
+      renamed = ResolveFailure(
+          renamed.error(),
+          session_.RemoveTemporary(temporary, /*is_directory=*/false, remote.reference, renamed_id),
+          temporary.path);
     }
     if (renamed) session_.CountFile();
     return AddPathToError(remote.text, std::move(renamed));
-  }
-
-  // Only a leader knows the outcome of an interrupted rename, and the exit status must tell it.
-  template <typename Request>
-  Result<typename Request::Reply> CallForCleanup(const Request& request, bool waits_for_leader) {
-    Result<typename Request::Reply> reply = runtime_.CallMetadata(request, kCleanupOptions);
-    if (reply || !waits_for_leader || ClassifyError(reply.error().code) == ErrorClass::kPermanent)
-      return reply;
-    std::call_once(leader_wait_flag_, [&] {
-      session_.RestoreSignalActions();
-      std::cerr << "waiting for a metadata leader to tell whether the destination was replaced; another "
-                   "signal ends the command\n";
-    });
-    return runtime_.CallMetadata(request);
   }
 
   CopySession session_;
   Client& client_;
   ClientRuntime& runtime_;
   std::optional<RemotePath> root_;  // Of the copy. It is set before a second task exists.
-  std::once_flag leader_wait_flag_;
   std::mutex mutex_;
   // Of the new directories that deny their owner access or have set-id bits. Parents come first.
   std::vector<std::pair<RemotePath, uint32_t>> final_modes_;

@@ -60,12 +60,10 @@ Result<void> RemoteNode::RenameEntry(const std::string& name, const std::string&
   return Send(RenameRequest{.source = {GetId(), name}, .destination = {GetId(), new_name}, .mode = mode});
 }
 
-Result<void> RemoteNode::RemoveEntry(const std::string& name, bool is_directory) const {
-  FAIRFS_RETURN_IF_ERROR(AddPathToError(
-      path_, GetRuntime(session_->client())
-                 .CallMetadata(RemoveRequest{.path = {GetId(), name}, .is_directory = is_directory},
-                               kCleanupOptions)));
-  return {};
+Result<bool> RemoteNode::RemoveTemporary(const std::string& name, bool is_directory,
+                                         const std::string& new_name,
+                                         std::optional<FileId> renamed_id) const {
+  return session_->RemoveTemporary({GetId(), name}, is_directory, {GetId(), new_name}, renamed_id);
 }
 
 Result<std::string> RemoteNode::ReadLink() const {

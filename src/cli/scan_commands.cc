@@ -29,6 +29,11 @@ struct ScanArguments {
   bool is_quiet = false;
 };
 
+// With a trailing slash, the path of a symlink would name its target.
+std::string GetTopPath(const ScanArguments& arguments) {
+  return arguments.path.substr(0, std::max<size_t>(arguments.path.find_last_not_of('/') + 1, 1));
+}
+
 Result<FileType> ParseType(const std::string& text) {
   constexpr std::string_view kLetters = "fdlpsbc";  // In the order of FileType.
   const size_t index = text.size() == 1 ? kLetters.find(text) : std::string_view::npos;
@@ -101,7 +106,7 @@ Result<void> FindEntries(ClientRuntime& runtime, const ScanArguments& arguments,
     return {};
   };
   const Result<TreeScanTotals> totals =
-      ScanTree(runtime, {.path = arguments.path, .filter = *filter, .handle_matches = print_matches});
+      ScanTree(runtime, {.path = GetTopPath(arguments), .filter = *filter, .handle_matches = print_matches});
   return totals ? CheckTotals(*totals) : ForwardError(totals);
 }
 
@@ -132,8 +137,8 @@ Result<void> PurgeEntries(ClientRuntime& runtime, const ScanArguments& arguments
       FAIRFS_RETURN_IF_ERROR(PrintPath(arguments, JoinPath(directory, match.name)));
     return {};
   };
-  const Result<TreeScanTotals> totals =
-      ScanTree(runtime, {arguments.path, *filter, ScanAction::kRemove, arguments.is_dry_run, print_matches});
+  const Result<TreeScanTotals> totals = ScanTree(
+      runtime, {GetTopPath(arguments), *filter, ScanAction::kRemove, arguments.is_dry_run, print_matches});
   if (!totals) return ForwardError(totals);
   Result<void> checked = CheckTotals(*totals);
   std::cerr << fmt::format("{} {} of {} entries, {}; skipped {} that are open or of unknown size\n",

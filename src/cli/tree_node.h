@@ -35,6 +35,8 @@ class LocalNode {
 
   // Follows symlinks.
   static Result<LocalNode> Open(CopySession& session, const std::string& path);
+  // Returns `path` from the root, without resolving symlinks.
+  static Result<std::string> MakeAbsolutePath(const std::string& path);
   // Takes `descriptor`, which is negative if a system call has just failed.
   static Result<LocalNode> Adopt(int descriptor, const std::string& path);
 
@@ -44,6 +46,8 @@ class LocalNode {
   int descriptor() const { return descriptor_->get(); }
   std::pair<uint64_t, uint64_t> GetIdentity() const { return {device_, attributes_.inode}; }
   LinkSource GetLinkSource(const std::string& present_path) const { return {present_path, GetIdentity()}; }
+  // Distinguishes this inode from earlier ones with the same identity.
+  Result<uint64_t> GetGeneration() const;
   Result<LocalNode> Refresh() const;
   // Leaves the access time unchanged, if the caller may.
   Result<FileDescriptor> OpenForReading() const;
@@ -55,7 +59,9 @@ class LocalNode {
   Result<LocalNode> CreateEntry(const std::string& name, const NodeContents& contents) const;
   Result<void> LinkEntry(const std::string& name, const LinkSource& source) const;
   Result<void> RenameEntry(const std::string& name, const std::string& new_name, RenameMode mode) const;
-  Result<void> RemoveEntry(const std::string& name, bool is_directory) const;
+  // As CopySession::RemoveTemporary.
+  Result<bool> RemoveTemporary(const std::string& name, bool is_directory, const std::string& new_name = {},
+                               std::optional<FileId> renamed_id = {}) const;
 
   Result<std::string> ReadLink() const;
   Result<void> Change(const NodeChanges& changes) const;
@@ -83,12 +89,14 @@ class RemoteNode {
       : session_(&session), path_(std::move(path)), attributes_(attributes) {}
 
   static Result<RemoteNode> Open(CopySession& session, const std::string& path);
+  static Result<std::string> MakeAbsolutePath(const std::string& path) { return '/' + path; }
 
   const std::string& path() const { return path_; }
   const FileAttributes& attributes() const { return attributes_; }
   FileId GetId() const { return FileId{attributes_.inode}; }
   std::pair<uint64_t, uint64_t> GetIdentity() const { return {0, attributes_.inode}; }
   LinkSource GetLinkSource(const std::string&) const { return GetId(); }
+  static Result<uint64_t> GetGeneration() { return 0; }  // File ids are never reused.
   Result<RemoteNode> Refresh() const { return FindEntry(""); }
 
   Result<std::vector<DirectoryEntry>> List() const;
@@ -97,7 +105,8 @@ class RemoteNode {
   Result<RemoteNode> CreateEntry(const std::string& name, const NodeContents& contents) const;
   Result<void> LinkEntry(const std::string& name, LinkSource source) const;
   Result<void> RenameEntry(const std::string& name, const std::string& new_name, RenameMode mode) const;
-  Result<void> RemoveEntry(const std::string& name, bool is_directory) const;
+  Result<bool> RemoveTemporary(const std::string& name, bool is_directory, const std::string& new_name = {},
+                               std::optional<FileId> renamed_id = {}) const;
 
   Result<std::string> ReadLink() const;
   Result<void> Change(const NodeChanges& changes) const;

@@ -6,7 +6,7 @@
 
 namespace fairfs {
 
-// Holds the base name of the source. Listings omit it, so that other programs do not copy it.
+// Holds the absolute path of the source. Listings omit it, so that other programs do not copy it.
 inline constexpr std::string_view kArchiveSourceAttribute = "user.fairfs.archive_source";
 
 }  // namespace fairfs

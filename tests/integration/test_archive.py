@@ -222,3 +222,15 @@ def test_bad_options_are_refused(cluster, tmp_path, options):
     status, output = cluster.try_run("put", "-r", *options, tmp_path, "/refused")
     assert status != 0 and "--part" in output
     assert "refused" not in cluster.run("ls", "/").stdout
+
+
+def test_other_source_with_the_same_name_is_refused_and_a_rerun_is_not(copier):
+    copier.run()
+    other_source = copier.source.parent / "other" / copier.source.name
+    other_source.mkdir(parents=True)
+    (other_source / "set-id").write_text("other")
+    result = copier.run(source=other_source, check=False)
+    assert result.returncode == 1 and "other/tree/." in result.stderr
+    assert describe_tree(copier.copy) == describe_tree(copier.source)
+    result = copier.run(source=f"{copier.source.parent}//./tree/")
+    assert parse_counts(result.stdout) == {"copied": 0, "updated": 0, "failed": 0}

@@ -3,7 +3,7 @@ import os
 import shutil
 
 import pytest
-from mount_support import mount_cluster
+from mount_support import mount_cluster, run_shell
 from test_python import client, directory, filesystem  # noqa: F401
 
 DATA = "the only copy"
@@ -127,3 +127,26 @@ def test_symlink_to_another_file_replaces_a_file(cluster, runs, tmp_path, target
     cluster.run("mv", f"{root}/link", f"{root}/run3")
     remote.mv(f"{root}/second-link", f"{root}/run2/output")
     assert remote.client.read_link(f"{root}/run3") == remote.client.read_link(f"{root}/run2/output") == target
+
+
+@pytest.mark.parametrize("options", [["--job=", "--dry-run"], ["--job", "--dry-run"], ["--job", "-n"]])
+def test_option_without_value_does_not_consume_dry_run(cluster, runs, options):
+    remote, root = runs
+    status, output = cluster.try_run("purge", root, *options, "--max-size", "1MiB")
+    assert status == 2 and "--job lacks its value" in output
+    assert remote.cat_file(f"{root}/run3") == DATA.encode()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing groups needs root")
+@pytest.mark.parametrize("acl_command", ["setfacl -m u:1234:rw file", "setfacl -d -m u:1234:rw ."])
+def test_put_of_stream_keeps_group_and_acl(cluster, mounts, acl_command):
+    run_shell(f"echo old > file && chown :77 file && chmod 640 file && {acl_command}", mounts[0])
+    path = mounts[0] / "file"
+
+    def get_access_rights():
+        status = path.stat()
+        return status.st_gid, status.st_mode, {name: os.getxattr(path, name) for name in os.listxattr(path)}
+
+    expected = get_access_rights()
+    cluster.run("put", "/dev/stdin", f"/{mounts[0].name}/file", input="new")
+    assert (path.read_text(), get_access_rights()) == ("new", expected)
