@@ -23,4 +23,4 @@ Failing every late write-back was rejected, because each election would discard 
 **Cost.** One more round trip before a write-back of few runs, and one background query after a page read or write-back of a file that is open for reading and writing.
 A writer waits for the whole write-back. After a lost lease, a defragmentation or another mapping's joined write-back can give a needless `EIO`.
 
-**Open.** Without a limit (after `remount` or a migration, or within one round trip of the page's read or write-back), a later write of the original value is replaced.
+**Open.** Without a limit (after a migration, or within one round trip of the page's read or write-back), a later write of the original value is replaced.

@@ -10,6 +10,8 @@ constexpr uint64_t kParallelInvalidationCount = 32;
 constexpr uint64_t kMinParallelPageCount = 4;
 // The end of each part shows the leader that the drop makes progress.
 constexpr uint64_t kMaxPartBytes = 16 * kMiB;
+// After a restart, all pages below the highest one count as present.
+constexpr uint64_t kMaxPartCount = 1024;
 
 }  // namespace
 
@@ -48,7 +50,7 @@ void KernelPages::Drop(ByteRange range, Task done) {
   range = AlignToPages(range);
   if (!present_.Overlaps(range)) return done();
   const auto drop = drops_.emplace_back(std::make_shared<PendingDrop>(PendingDrop{range, std::move(done)}));
-  InvalidateInParts(drop, kMaxPartBytes);
+  InvalidateInParts(drop, std::max(kMaxPartBytes, RoundDownToPage(present_.GetByteCount() / kMaxPartCount)));
   HandleInvalidationEnd(drop);
 }
 

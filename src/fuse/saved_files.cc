@@ -39,8 +39,12 @@ void OpenFileTable::Save(SavedMount& saved) const {
       saved_file.descriptors.push_back(std::move(descriptor));
       if (saved_ids.insert(saved_handle.id).second) saved.handles.push_back(std::move(saved_handle));
     }
-    file.kernel->pages().originals().VisitPages([&saved, id = id](uint64_t offset, const std::string& bytes) {
+    const OriginalPages& pages = file.kernel->pages().originals();
+    pages.VisitPages([&, id = id](uint64_t offset, const std::string& bytes) {
       saved.pages.push_back({id, offset, bytes});
+      if (const std::optional<VersionLimit> limit = pages.FindVersionLimit(offset))
+        saved.version_limits.push_back(
+            {id, {offset, offset + getpagesize()}, limit->generation, limit->group, limit->version});
     });
   }
 }
@@ -94,6 +98,11 @@ void OpenFileTable::Restore(const SavedMount& saved) {
   if (!saved.held_requests.empty()) context_.mapped_invalidation_time = context_.executor.GetTime();
   for (const SavedPage& page : saved.pages)
     files_.at(page.file).kernel->pages().originals().RecordRead(page.offset, page.bytes, getpagesize());
+  for (const SavedVersionLimit& limit : saved.version_limits) {
+    OriginalPages& pages = files_.at(limit.file).kernel->pages().originals();
+    pages.TakeUnversionedRanges();
+    pages.RecordVersionLimit({limit.range, limit.generation, limit.group, limit.version});
+  }
 }
 
 }  // namespace fairfs

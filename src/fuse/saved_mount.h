@@ -9,6 +9,7 @@
 
 #include "client/saved_session.h"
 #include "fuse/kernel_traits.h"
+#include "protocol/object.h"
 
 namespace fairfs {
 
@@ -64,6 +65,15 @@ struct SavedPage {
   std::string bytes;
 };
 
+// The VersionLimit of the SavedPages in `range`.
+struct SavedVersionLimit {
+  FileId file;
+  ByteRange range;
+  uint64_t generation = 0;
+  GroupId group;
+  Version version;
+};
+
 struct SavedDirectoryName {
   FileId parent;
   std::string name;
@@ -99,6 +109,7 @@ struct SavedMount {
   uint64_t device_number = 0;  // Of the mount, or zero.
   std::vector<UnreportedError> unreported_errors;
   std::optional<KernelTraits> kernel_traits;
+  std::vector<SavedVersionLimit> version_limits;
 };
 
 }  // namespace fairfs
