@@ -208,6 +208,7 @@ std::optional<FileAttributes> FindDeletedAttributes(const KernelRequest& request
 
 void LoadAndReplyAttributes(const KernelRequest& request, NodeId node, bool is_seek) {
   const bool may_be_cached = request.mount().files.timeouts().MayFollowCachedEntry(GetFileId(node));
+  const bool was_truncating = request.mount().inode_locks.MayBeTruncating(node);
   LoadAttributes(request, GetFileId(node), [=](Result<FileAttributes> attributes) {
     // The kernel checks the permissions of a directory before it follows "..".
     if (attributes && attributes->type == FileType::kDirectory)
@@ -218,6 +219,8 @@ void LoadAndReplyAttributes(const KernelRequest& request, NodeId node, bool is_s
     }
     if (!attributes) return request.ReplyError(ConvertToErrno(attributes.error().code));
     if (is_seek) return ReplyAttributes(request, node, is_seek, *attributes);
+    if (was_truncating || request.mount().inode_locks.MayBeTruncating(node))
+      request.mount().files.TrackPermissions(*attributes);
     ReplyWithAppliedPermissions(request, node, *attributes);
   });
 }
@@ -415,6 +418,12 @@ void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values,
   // The agent's kRefreshPermissions. The kernel adds a mode to it if the file has a set-id bit.
   const bool is_refresh = (fields & ~FUSE_SET_ATTR_MODE) == 0 &&
                           request.mount().files.IsApplyingPermissions() && IsFromAgent(request);
+  // Nothing keeps the recorded size of a closed file current.
+  if (is_refresh && request.mount().files.Find(file) == nullptr) {
+    return LoadAttributes(request, file, [request, file](const Result<FileAttributes>& attributes) {
+      ReplyChangedAttributes(request, file, /*is_truncation=*/false, attributes);
+    });
+  }
   // A write that removes capabilities sends a setattr without fields.
   if (is_refresh || (fields == 0 && follows_capability_removal &&
                      request.mount().files.FindKernelFile(file)->CountWritableHandles() != 0)) {

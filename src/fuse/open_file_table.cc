@@ -45,6 +45,9 @@ OpenFileTable::OpenFileTable(Executor& executor, ClientCore& client, KernelAgent
   metadata.SetReleaseHandler([this](FileId file) { timeouts_.Revoke(file); });
   executor.SchedulePeriodically(1s, [this] {
     unbounded_files_[1] = std::exchange(unbounded_files_[0], {});
+    absl::erase_if(closed_files_, [now = context_.executor.GetTime()](const auto& entry) {
+      return now - entry.second.use_time > kPermissionTimeout;
+    });
     absl::erase_if(context_.size_accesses,
                    [oldest_time = context_.executor.GetTime() - kMaxReplyDelay](const auto& entry) {
                      return entry.second->last_reply_time() < oldest_time &&
@@ -72,6 +75,7 @@ void OpenFileTable::AddHandle(std::shared_ptr<MountHandle> handle, const FileAtt
     reported_size = {kUnboundedSize};
   std::shared_ptr<KernelFile>& kernel = files_[file].kernel;
   if (!kernel) {
+    closed_files_.erase(file);
     kernel = std::make_shared<KernelFile>(context_, attributes, reported_size);
     RecordPermissions(attributes);
     files_.at(file).permissions->is_applied = true;
@@ -167,27 +171,47 @@ Duration OpenFileTable::GrantEntryTimeout(uint32_t thread_id, const PathReferenc
                               context_.client.GetLeaseClient().GetRemainingTime());
 }
 
+std::shared_ptr<KernelPermissions>* OpenFileTable::FindPermissions(FileId file) {
+  if (MountFile* state = Find(file)) return &state->permissions;
+  const auto closed = closed_files_.find(file);
+  return closed == closed_files_.end() ? nullptr : &closed->second.permissions;
+}
+
 void OpenFileTable::RecordPermissions(const FileAttributes& attributes) {
-  MountFile* state = Find(FileId{attributes.inode});
-  const std::array<uint32_t, 3> values = {attributes.mode, attributes.uid, attributes.gid};
-  if (state == nullptr || (state->permissions && state->permissions->values == values)) return;
-  state->permissions = std::make_shared<KernelPermissions>(KernelPermissions{values});
-  for (const auto& handle : state->kernel->handles()) handle->has_cleared_set_id_bits = false;
+  const FileId file{attributes.inode};
+  std::shared_ptr<KernelPermissions>* permissions = FindPermissions(file);
+  const PermissionValues values = GetPermissions(attributes);
+  if (permissions == nullptr || (*permissions && (*permissions)->values == values)) return;
+  *permissions = std::make_shared<KernelPermissions>(KernelPermissions{values});
+  if (const MountFile* state = Find(file)) {
+    for (const auto& handle : state->kernel->handles()) handle->has_cleared_set_id_bits = false;
+  }
+}
+
+void OpenFileTable::TrackPermissions(const FileAttributes& attributes) {
+  const FileId file{attributes.inode};
+  if (attributes.type != FileType::kRegular || files_.contains(file) || sizes_.HasOnlyPermissions(attributes))
+    return;
+  ClosedFile& closed = closed_files_[file];
+  closed.attributes = attributes;
+  closed.use_time = context_.executor.GetTime();
 }
 
 std::optional<FileAttributes> OpenFileTable::FindKernelAttributes(FileId file) {
+  const std::shared_ptr<KernelPermissions>* permissions = FindPermissions(file);
+  if (permissions == nullptr) return std::nullopt;
   const MountFile* state = Find(file);
-  if (state == nullptr) return std::nullopt;
-  FileAttributes attributes = state->kernel->attributes();
-  if (state->permissions)
-    std::tie(attributes.mode, attributes.uid, attributes.gid) = std::tuple_cat(state->permissions->values);
+  FileAttributes attributes =
+      state != nullptr ? state->kernel->attributes() : closed_files_.at(file).attributes;
+  if (*permissions)
+    std::tie(attributes.mode, attributes.uid, attributes.gid) = std::tuple_cat((*permissions)->values);
   return attributes;
 }
 
 void OpenFileTable::ApplyPermissions(FileId file, Task done) {
-  const MountFile* state = Find(file);
-  if (state == nullptr || !state->permissions || state->permissions->is_applied) return done();
-  const std::shared_ptr<KernelPermissions> permissions = state->permissions;
+  const std::shared_ptr<KernelPermissions>* found = FindPermissions(file);
+  const std::shared_ptr<KernelPermissions> permissions = found == nullptr ? nullptr : *found;
+  if (!permissions || permissions->is_applied) return done();
   const auto finish = [pending = std::make_shared<Task>(std::move(done))] {
     if (*pending) std::exchange(*pending, nullptr)();
   };

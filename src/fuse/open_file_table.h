@@ -33,9 +33,9 @@ struct LockRelease {
   std::vector<Task> owner_waiters;  // These wait for no other release.
 };
 
-// The mode, uid and gid of an open file in the last reply to the kernel.
+// The mode, uid and gid of a file in the last reply to the kernel.
 struct KernelPermissions {
-  std::array<uint32_t, 3> values{};
+  PermissionValues values{};
   bool is_applied = false;
   bool is_applying = false;
   std::vector<std::function<void()>> waiters;
@@ -108,6 +108,9 @@ class OpenFileTable final : public LeaseCache {
 
   // For each reply with the attributes of a file that may be open.
   void RecordPermissions(const FileAttributes& attributes);
+  // For a getattr that has overlapped a truncation, whose reply the kernel may discard. For a short time, the
+  // three functions around this one then also cover a closed file.
+  void TrackPermissions(const FileAttributes& attributes);
   // Returns the last attributes of an open file, with the recorded permissions.
   std::optional<FileAttributes> FindKernelAttributes(FileId file);
   // Runs `done` once the kernel has the recorded permissions, or after a timeout. It discards the reply to a
@@ -129,6 +132,14 @@ class OpenFileTable final : public LeaseCache {
   void HandleExpiry(Task done) override;
 
  private:
+  struct ClosedFile {
+    FileAttributes attributes;
+    std::shared_ptr<KernelPermissions> permissions;
+    TimePoint use_time;
+  };
+
+  // Returns null unless the file is open or tracked.
+  std::shared_ptr<KernelPermissions>* FindPermissions(FileId file);
   // Runs `step` for each open file, and `done` once all have ended.
   void RunForEachFile(void (KernelFile::*step)(Task), Task done);
   void LimitPages();
@@ -146,6 +157,7 @@ class OpenFileTable final : public LeaseCache {
   std::map<FileId, MountFile> files_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<MountHandle>> handles_;  // By number.
   uint64_t last_handle_number_ = 0;
+  absl::flat_hash_map<FileId, ClosedFile> closed_files_;            // See TrackPermissions.
   absl::flat_hash_map<FileId, UnreportedError> unreported_errors_;  // Of closed handles.
   // Closed in this period or the previous one with an unbounded size, which the kernel may still have.
   std::array<absl::flat_hash_set<FileId>, 2> unbounded_files_;

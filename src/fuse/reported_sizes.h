@@ -6,11 +6,18 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <optional>
 
 #include "fairfs/types.h"
 
 namespace fairfs {
+
+using PermissionValues = std::array<uint32_t, 3>;
+
+inline PermissionValues GetPermissions(const FileAttributes& attributes) {
+  return {attributes.mode, attributes.uid, attributes.gid};
+}
 
 struct ReportedSize {
   std::optional<uint64_t> last_exact_size;  // Of a getattr or a setattr, such as an open's permission check.
@@ -29,8 +36,12 @@ class ReportedSizeTable {
     const auto [entry, is_new] = inodes_.try_emplace(node);
     Inode& inode = entry->second;
     ++inode.reference_count;
-    if (is_new && !has_unknown_inodes_) inode.size.only_size = attributes.size;
+    if (is_new && !has_unknown_inodes_) {
+      inode.size.only_size = attributes.size;
+      inode.only_permissions = GetPermissions(attributes);
+    }
     if (inode.size.only_size != attributes.size) inode.size.only_size.reset();
+    if (inode.only_permissions != GetPermissions(attributes)) inode.only_permissions.reset();
   }
 
   // For each other reply with attributes.
@@ -41,6 +52,13 @@ class ReportedSizeTable {
     ReportedSize& size = inode.size;
     if (size.only_size != attributes.size) size.only_size.reset();
     if (attributes.is_size_exact) size.last_exact_size = attributes.size;
+    if (inode.only_permissions != GetPermissions(attributes)) inode.only_permissions.reset();
+  }
+
+  // Whether all replies have had the permissions of `attributes`, so that the kernel has them.
+  bool HasOnlyPermissions(const FileAttributes& attributes) const {
+    const auto entry = inodes_.find(attributes.inode);
+    return entry != inodes_.end() && entry->second.only_permissions == GetPermissions(attributes);
   }
 
   // `applied_size` is the kernel's size at the last close, if that is known.
@@ -73,6 +91,7 @@ class ReportedSizeTable {
     uint64_t reference_count = 0;
     uint64_t last_size = 0;
     ReportedSize size;
+    std::optional<PermissionValues> only_permissions;
   };
 
   absl::flat_hash_map<uint64_t, Inode> inodes_;
