@@ -19,7 +19,7 @@ The groups stay in the layout and still answer reads, so a reader needs the lead
 The cost is that the first write to a migrated range needs the leader, as the first write to a new segment does.
 The first reopening begins at the write, so appends leave the earlier data retired. The second covers the base, so a random writer logs at most two.
 
-`disk accept-loss` without a full copy sets `GroupInfo::lost_version`. The group then refuses older layouts, and a gap gives `EIO` unless it was retired at that version.
+`disk accept-loss` without an intact copy of every epoch sets `GroupInfo::lost_version`. The group then refuses older layouts, and a gap gives `EIO` unless it was retired at that version.
 Such a base migrates again once those gaps are overwritten. The worker checks that, since only it knows what the objects store, and a later loss makes the group refuse its reads.
 Until then `find --damaged` lists the file. Bytes outside all bases are never retired ([HANG290](bugs/hang290-end-of-migrated-file-with-writer.md)).
 
@@ -41,7 +41,8 @@ Until then `find --damaged` lists the file. Bytes outside all bases are never re
 | **A commit needs its groups** | It replaces a retired base by one that can never be retired | 377 |
 | A loss prevents the retirement | The empty object reports no remaining data | 46 |
 
-The model's leader knows of a failure at once. The real one needs about a second, in which a reopening or a commit can still expose the lost group's units. They then give `EIO`.
+The model's leader knows of a failure at once. The real one needs about a second, in which a reopening can still expose the lost group's units. They then give `EIO`.
+A commit [no longer can](bugs/loss604-loss605-j5-accepted-loss-misjudges-copies.md).
 
 ## Evictions in the replica groups
 

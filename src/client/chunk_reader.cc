@@ -97,25 +97,6 @@ void ChunkReader::RecordAbsence(DiskId disk, const ChunkId& chunk) {
   absence_times_[{disk, chunk}] = executor_.GetTime();
 }
 
-bool ChunkReader::HasBeenDownForLong(DiskId id) {
-  const ClusterMap& map = map_cache_.map();
-  const DiskInfo* disk = map.FindDisk(id);
-  if (disk == nullptr) return false;
-  if (disk->mode == DiskMode::kRemoved && !disk->is_up) return true;
-  // With most disks down, the cluster is starting or cut off from its leader.
-  const auto up_count = std::ranges::count_if(map.disks, &DiskInfo::is_up);
-  const auto down_count = std::ranges::count_if(
-      map.disks, [](const DiskInfo& other) { return !other.is_up && other.mode != DiskMode::kRemoved; });
-  if (disk->is_up || up_count < down_count) {
-    down_times_.erase(id);
-    return false;
-  }
-  const std::pair current(disk->incarnation, executor_.GetTime());
-  auto& first = down_times_.try_emplace(id, current).first->second;
-  if (first.first != current.first) first = current;
-  return current.second - first.second >= kMaxDownTime;
-}
-
 uint64_t ChunkReader::Read(ChunkPiece piece, StorageRequest request, Callback<Buffer> done) {
   const uint64_t id = ++last_read_id_;
   auto owned =
@@ -347,7 +328,8 @@ void ChunkReader::FinishPart(PendingRead& read, Buffer data) {
   StartRead(read);
 }
 
-// The piece is lost only if the set had the same members before the requests and after them.
+// The piece is lost only if the set had the same members before the requests and after them, and if each
+// disk has said so or has been given up. However long one has been down, it may return.
 void ChunkReader::FailRead(PendingRead& read) {
   CancelRequests(read);
   map_cache_.Refresh([this, id = read.id](const Result<void>& refreshed) {
@@ -358,7 +340,8 @@ void ChunkReader::FailRead(PendingRead& read) {
     if (set != nullptr && *set != read.set) return StartRead(read);
     const auto is_lost = [&](const Source& source) {
       const auto has_lost_piece = [&](DiskId disk) {
-        return std::ranges::count(source.lossy_disks, disk) != 0 || HasBeenDownForLong(disk);
+        const DiskInfo* info = map_cache_.map().FindDisk(disk);
+        return std::ranges::count(source.lossy_disks, disk) != 0 || (info != nullptr && info->is_given_up);
       };
       const auto holders = ListHolders(set->members[source.chunk.member_index]);
       return std::ranges::count_if(holders, has_lost_piece) == std::ssize(holders) && !source.data;

@@ -15,9 +15,6 @@ struct ChunkPiece {
 
 class ChunkReader {
  public:
-  // After a disk has been down for this long, a read that cannot do without it fails.
-  static constexpr Duration kMaxDownTime = 30s;
-
   ChunkReader(Executor& executor, Transport& transport, ClusterMapCache& map_cache, StorageClient& storage,
               ReadAheadBudget budget);
   ~ChunkReader();
@@ -44,7 +41,6 @@ class ChunkReader {
   // True if the disk is expected to answer a read of `chunk` with data, and soon.
   bool IsPromising(DiskId disk, const ChunkId& chunk);
   void RecordAbsence(DiskId disk, const ChunkId& chunk);
-  bool HasBeenDownForLong(DiskId disk);
 
   void StartRead(PendingRead& read);
   Source DescribeSource(const PendingRead& read, uint8_t member_index);
@@ -77,8 +73,6 @@ class ChunkReader {
   absl::btree_map<uint64_t, std::unique_ptr<PendingRead>> reads_;
   uint64_t last_read_id_ = 0;
   std::map<std::pair<DiskId, ChunkId>, TimePoint> absence_times_;  // Of recent kNotFound replies.
-  // When a failing read first saw that an incarnation of a disk is down.
-  std::map<DiskId, std::pair<uint64_t, TimePoint>> down_times_;
   bool is_check_scheduled_ = false;
 };
 

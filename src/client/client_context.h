@@ -22,7 +22,8 @@ struct ClientContext {
         transport(transport),
         options(std::move(core_options)),
         deadlines(executor),
-        metadata(executor, transport, options.metadata_addresses, options.timeout, options.saved_session),
+        metadata(executor, transport, options.metadata_addresses, options.timeout, options.saved_session,
+                 options.shared_locks),
         map_cache(executor, transport, metadata),
         session(*this),
         leases(

@@ -18,6 +18,8 @@
 
 namespace fairfs {
 
+class SharedLockTable;
+
 struct ClientCoreOptions {
   std::vector<Address> metadata_addresses;
   Duration timeout = 5min;
@@ -30,6 +32,8 @@ struct ClientCoreOptions {
   // Buffers writes only under a BufferGrant, so that other clients' writes are never reordered with them.
   bool needs_buffer_grants = false;
   std::string description;  // For `fairfs client list`.
+  // If set, each change also depends on the locks of the other cores that have this table.
+  std::shared_ptr<SharedLockTable> shared_locks;
 };
 
 // Returns $FAIRFS_READ_AHEAD, or else a quarter of the available memory.

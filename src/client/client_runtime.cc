@@ -10,6 +10,7 @@
 
 #include "client/job_identity.h"
 #include "client/process_credentials.h"
+#include "client/shared_lock_table.h"
 #include "common/cluster_config.h"
 #include "rpc/parallel_transport.h"
 #include "security/process_identity.h"
@@ -91,11 +92,13 @@ Result<std::shared_ptr<ClientRuntime>> ClientRuntime::Create(const ClientOptions
 
   std::shared_ptr<ClientRuntime> runtime(new ClientRuntime(), &ClientRuntime::Destroy);
   runtime->caller_ = {.credentials = GetProcessCredentials(), .job = ChooseJob(options)};
-  const ClientCoreOptions core_options{.metadata_addresses = config->ListMetadataAddresses(),
-                                       .timeout = options.timeout,
-                                       .is_zero_copy = true,
-                                       .max_read_ahead_bytes = *read_ahead_bytes / options.thread_count,
-                                       .description = DescribeProcess()};
+  const ClientCoreOptions core_options{
+      .metadata_addresses = config->ListMetadataAddresses(),
+      .timeout = options.timeout,
+      .is_zero_copy = true,
+      .max_read_ahead_bytes = *read_ahead_bytes / options.thread_count,
+      .description = DescribeProcess(),
+      .shared_locks = options.thread_count > 1 ? std::make_shared<SharedLockTable>() : nullptr};
   for (uint32_t index = 0; index < options.thread_count; ++index) {
     Result<std::unique_ptr<EventLoop>> loop = EventLoop::TryCreate();
     if (!loop) return ForwardError(loop);

@@ -126,6 +126,58 @@ TEST_F(FailureTest, WriteWithoutATimeoutStopsAtTheMaximumRetryAge) {
   EXPECT_NEAR(ConvertToSeconds(executor.GetTime() - start_time), ConvertToSeconds(kMaxRetryAge), 1);
 }
 
+TEST_F(FailureTest, WriteIsNotRepeatedAfterAPartitionLongerThanTheMaximumRetryAge) {
+  const auto file = Open(first);
+  ASSERT_OK(Write(*file, 0, "initial"));
+  drop_message = [&](const Envelope& envelope) {
+    if (envelope.is_reply && envelope.type == WriteRequest::kType && envelope.destination == "first")
+      isolated_hosts = {"first"};
+    return envelope.destination == "first" && isolated_hosts.contains("first");
+  };
+  std::optional<Result<void>> result;
+  file->Write(0, std::string_view("old"), {.timeout = kNoTimeout},
+              [&](Result<void> written) { result = written; });
+  executor.RunFor(kMaxRetryAge + 1s);
+  ASSERT_TRUE(result);
+  EXPECT_ERROR(*result, ErrorCode::kOutcomeUnknown);
+  const size_t attempt_count = first.transport.call_counts[WriteRequest::kType];
+  drop_message = nullptr;
+  isolated_hosts = {};
+  executor.RunFor(10s);
+  EXPECT_EQ(first.transport.call_counts[WriteRequest::kType], attempt_count);
+}
+
+TEST_F(FailureTest, ChangeIsNotRepeatedWhenItsAttemptEndsAfterTheMaximumRetryAge) {
+  Open(first);
+  Callback<Message> end_attempt;
+  first.transport.interceptor = [&](const Address&, const Message& request, Callback<Message>& done) {
+    if (request.type != RemoveRequest::kType || first.transport.call_counts[request.type] > 1) return false;
+    end_attempt = std::move(done);
+    return true;
+  };
+  std::optional<Result<void>> result;
+  first.core.CallMetadata(RemoveRequest{.path = {.path = "file"}}, {.timeout = kNoTimeout},
+                          [&](const auto& reply) { result = reply ? Result<void>() : ForwardError(reply); });
+  executor.RunFor(kMaxRetryAge + 1ms);
+  end_attempt(MakeError(ErrorCode::kOutcomeUnknown, "the process was suspended"));
+  executor.RunFor(1s);
+  ASSERT_TRUE(result);
+  EXPECT_ERROR(*result, ErrorCode::kOutcomeUnknown);
+  EXPECT_EQ(first.transport.call_counts[RemoveRequest::kType], 1);
+}
+
+TEST_F(FailureTest, CloseIsRepeatedBeyondTheMaximumRetryAge) {
+  const auto file = Open(first);
+  RefuseCalls(first, CloseRequest::kType, ErrorCode::kOutcomeUnknown);
+  std::optional<Result<void>> result;
+  file->Close({.timeout = kNoTimeout}, [&](Result<void> closed) { result = closed; });
+  executor.RunFor(kMaxRetryAge + 1min);
+  first.transport.interceptor = nullptr;
+  executor.RunFor(10s);
+  ASSERT_TRUE(result);
+  EXPECT_OK(*result);
+}
+
 TEST_F(FailureTest, CancellationEndsOperationsOnASilentCluster) {
   const auto file = Open(first);
   isolated_hosts = {"first"};

@@ -11,11 +11,13 @@ constexpr Duration kAttemptTimeout = 1500ms;
 }  // namespace
 
 MetadataClient::MetadataClient(Executor& executor, Transport& transport, std::vector<Address> addresses,
-                               Duration default_timeout, const std::optional<SavedSession>& saved)
+                               Duration default_timeout, const std::optional<SavedSession>& saved,
+                               std::shared_ptr<SharedLockTable> shared_locks)
     : executor_(executor),
       leader_(transport, std::move(addresses)),
       default_timeout_(default_timeout),
       client_id_(saved ? saved->client : ClientId{executor.GenerateRandom()}),
+      shared_locks_(std::move(shared_locks)),
       sequences_(saved ? saved->next_sequence : 1) {}
 
 Deadline MetadataClient::MakeDeadline(const CallOptions& options) const {
@@ -25,7 +27,6 @@ Deadline MetadataClient::MakeDeadline(const CallOptions& options) const {
 }
 
 void MetadataClient::StartCall(std::unique_ptr<PendingCall> call) {
-  call->start_time = executor_.GetTime();
   calls_.emplace(++last_call_id_, std::move(call));
   SendAttempt(last_call_id_);
   ScheduleDeadlineCheck();
@@ -33,14 +34,16 @@ void MetadataClient::StartCall(std::unique_ptr<PendingCall> call) {
 
 void MetadataClient::SendAttempt(uint64_t call_id) {
   const auto entry = calls_.find(call_id);
-  if (entry == calls_.end() || entry->second->deadline.HasPassed(executor_.GetTime())) return;
+  const TimePoint now = executor_.GetTime();
+  if (entry == calls_.end() || entry->second->HasExpired(now)) return;  // CheckDeadlines ends the call.
   PendingCall& call = *entry->second;
-  Result<HandleId> lock_handle =
-      call.user_locks == nullptr ? 0 : call.user_locks->PrepareAttempt(call.lock_loss_count);
-  if (!lock_handle)
+  if (!call.may_have_taken_effect) call.start_time = now;
+  Result<void> prepared = call.user_locks == nullptr
+                              ? Result<void>()
+                              : call.user_locks->PrepareAttempt(call.lock_loss_count, call.GetContext());
+  if (!prepared)
     return executor_.Post(
-        [this, call_id, error = std::move(lock_handle.error())] { HandleFailure(call_id, error); });
-  call.lock_handle = *lock_handle;
+        [this, call_id, error = std::move(prepared.error())] { HandleFailure(call_id, error); });
   call.is_in_flight = true;
   call.Send(*this, call_id, kAttemptTimeout);
 }
@@ -76,8 +79,7 @@ void MetadataClient::CheckDeadlines() {
   const TimePoint now = executor_.GetTime();
   std::vector<uint64_t> expired_ids;
   for (const auto& [call_id, call] : calls_) {
-    const bool is_too_old = call->may_have_taken_effect && now - call->start_time >= kMaxRetryAge;
-    if (is_too_old || call->deadline.HasPassed(now)) expired_ids.push_back(call_id);
+    if (call->HasExpired(now)) expired_ids.push_back(call_id);
   }
   for (const uint64_t call_id : expired_ids) {
     const std::unique_ptr<PendingCall> call = RemoveCall(call_id);

@@ -28,10 +28,19 @@ bool ChangesFiles(const Request& request) {
          std::is_same_v<Request, SetExtendedAttributeRequest>;
 }
 
+// Whether `request` does no harm if it executes again after the session has expired. Giving it up would leave
+// a handle open for as long as the session lasts.
+template <typename Request>
+bool IsIdempotent(const Request& request) {
+  if constexpr (std::is_same_v<Request, OpenRequest>) return request.reopen_capability.has_value();
+  return std::is_same_v<Request, CloseRequest>;
+}
+
 class MetadataClient {
  public:
   MetadataClient(Executor& executor, Transport& transport, std::vector<Address> addresses,
-                 Duration default_timeout, const std::optional<SavedSession>& saved = std::nullopt);
+                 Duration default_timeout, const std::optional<SavedSession>& saved = std::nullopt,
+                 std::shared_ptr<SharedLockTable> shared_locks = nullptr);
 
   ClientId client_id() const { return client_id_; }
   bool HasSession() const { return sequences_.next_sequence() > 1; }
@@ -48,7 +57,9 @@ class MetadataClient {
   void RecordLossMapVersion(uint64_t version) { loss_map_version_ = std::max(loss_map_version_, version); }
   Deadline MakeDeadline(const CallOptions& options) const;
   // The result lasts as long as this object.
-  UserLocks& GetUserLocks(uint32_t uid) { return user_locks_[uid]; }
+  UserLocks& GetUserLocks(uint32_t uid) {
+    return user_locks_.try_emplace(uid, executor_, client_id_, shared_locks_).first->second;
+  }
 
   // Sets `request.context.id`. A mutation takes effect at most once, however often it is sent.
   template <typename Request>
@@ -56,6 +67,7 @@ class MetadataClient {
     auto call = std::make_unique<TypedCall<Request>>();
     call->deadline = std::move(deadline);
     call->sequence = Request::kIsMutation ? sequences_.Allocate() : 0;
+    call->is_idempotent = IsIdempotent(request);
     if (ChangesFiles(request)) {
       call->user_locks = &GetUserLocks(request.context.credentials.uid);
       call->lock_loss_count = call->user_locks->loss_count();
@@ -82,13 +94,19 @@ class MetadataClient {
     virtual ~PendingCall() = default;
     virtual void Send(MetadataClient& client, uint64_t call_id, Duration timeout) = 0;
     virtual void Fail(Error error) = 0;
+    virtual RequestContext& GetContext() = 0;
+    // After kMaxRetryAge, the leader may forget the reply and execute the request again.
+    bool HasExpired(TimePoint now) const {
+      return deadline.HasPassed(now) ||
+             (may_have_taken_effect && !is_idempotent && now - start_time >= kMaxRetryAge);
+    }
 
     Deadline deadline;
     uint64_t sequence = 0;            // Zero unless the request is a mutation.
     UserLocks* user_locks = nullptr;  // Null unless the request relies on them.
     uint64_t lock_loss_count = 0;
-    HandleId lock_handle = 0;  // For the next attempt.
-    TimePoint start_time;
+    TimePoint start_time;  // Of the first attempt that may have taken effect.
+    bool is_idempotent = false;
     uint32_t failure_count = 0;
     bool is_in_flight = false;
     bool may_have_taken_effect = false;
@@ -100,7 +118,6 @@ class MetadataClient {
     void Send(MetadataClient& client, uint64_t call_id, Duration timeout) override {
       // Current in each attempt, or a request outside kMaxMetadataRequestWindow might never be admitted.
       request.context.id.completed_below = client.sequences_.completed_below();
-      request.context.lock_handle = lock_handle;
       request.context.loss_map_version = client.loss_map_version_;
       if constexpr (std::is_same_v<Request, OpenRequest>)
         request.accepts_unlogged_handle &= !may_have_taken_effect;
@@ -122,6 +139,7 @@ class MetadataClient {
       }
       done(tl::unexpected(std::move(error)));
     }
+    RequestContext& GetContext() override { return request.context; }
 
     Request request;
     Callback<typename Request::Reply> done;
@@ -139,6 +157,7 @@ class MetadataClient {
   LeaderClient leader_;
   const Duration default_timeout_;
   const ClientId client_id_;
+  const std::shared_ptr<SharedLockTable> shared_locks_;
   Credentials last_credentials_;
   TimePoint reply_time_ = TimePoint::min();
   uint64_t loss_map_version_ = 0;

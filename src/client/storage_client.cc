@@ -75,7 +75,7 @@ uint64_t StorageClient::Submit(StorageRequest request, StorageCallback done) {
     pending.destination = std::make_shared<ReadDestination>(pending.request.destination);
   requests_.emplace_hint(requests_.end(), pending.id, std::move(owned));
   pending.submit_time = executor_.GetTime();
-  if (!pending.request.deadline.HasPassed(pending.submit_time)) RouteRequest(pending);
+  RouteRequest(pending);
   ScheduleCheck();
   return id;
 }
@@ -219,8 +219,14 @@ void StorageClient::DrainChannel(Channel& channel) {
 
 void StorageClient::SendAttempt(PendingRequest& pending, Channel* channel) {
   StorageRequest& request = pending.request;
-  pending.state = State::kInFlight;
+  // Read before every check, so that a pause after one counts towards the age of a write.
   pending.send_time = executor_.GetTime();
+  // The disks may have forgotten an old write, and would apply it again. CheckRequests ends the request.
+  if (HasExpired(pending, pending.send_time)) {
+    if (channel != nullptr) channel->in_flight_bytes -= request.length;
+    return ScheduleRetry(pending);
+  }
+  pending.state = State::kInFlight;
   if (!pending.MayHaveTakenEffect()) request.write.start_time = pending.send_time;
   ++pending.unanswered_count;
   if (std::exchange(request.write.epoch, request.target.epoch) != request.target.epoch)
@@ -254,14 +260,12 @@ void StorageClient::SendAttempt(PendingRequest& pending, Channel* channel) {
       request.source->notes.BuildNote(GetDiskPool(map_cache_.map(), attempt.disk), pending.send_time);
   if (request.kind == RequestKind::kRead) return SendRead(address, pending, attempt);
   if (request.kind == RequestKind::kChunkRead) return SendChunkRead(address, pending, attempt);
-  // Read first, so that a pause after the check counts towards the age of the write.
-  const TimePoint send_time = executor_.GetTime();
   if (request.source->may_write && !request.source->may_write(request.ignores_lost_locks)) {
     return executor_.Post([this, attempt] {
       HandleAttemptResult(attempt, MakeError(ErrorCode::kCapabilityExpired, "the session may have expired"));
     });
   }
-  SendWrite(address, pending, attempt, send_time);
+  SendWrite(address, pending, attempt);
 }
 
 void StorageClient::SendRead(const Address& address, const PendingRequest& pending, Attempt attempt) {
@@ -286,7 +290,8 @@ void StorageClient::SendRead(const Address& address, const PendingRequest& pendi
                               .hole_end = reply->body.hole_end,
                               .payload = std::move(reply->payload),
                               .is_copied = inspection->is_copied,
-                              .unwritten_ranges = std::move(reply->body.unwritten_ranges)};
+                              .unwritten_ranges = std::move(reply->body.unwritten_ranges),
+                              .has_ignored_data = reply->body.has_ignored_data};
             HandleAttemptResult(attempt, AttemptReply{reply->body.receipt, std::move(data),
                                                       inspection->is_intact, reply->body.is_redirected});
           }));
@@ -318,8 +323,7 @@ void StorageClient::SendChunkRead(const Address& address, const PendingRequest& 
       }));
 }
 
-void StorageClient::SendWrite(const Address& address, const PendingRequest& pending, Attempt attempt,
-                              TimePoint send_time) {
+void StorageClient::SendWrite(const Address& address, const PendingRequest& pending, Attempt attempt) {
   const StorageRequest& request = pending.request;
   const RequestId id{client_id_, request.write.sequence, write_sequences_.completed_below()};
   WriteRequest message{request.target,
@@ -329,8 +333,8 @@ void StorageClient::SendWrite(const Address& address, const PendingRequest& pend
                        /*checksums=*/{},
                        request.version_limit,
                        request.settled_prefix,
-                       shard_clocks_[attempt.disk].GetLowerBound(send_time),
-                       leader_clock_.GetLowerBound(send_time)};
+                       shard_clocks_[attempt.disk].GetLowerBound(attempt.send_time),
+                       leader_clock_.GetLowerBound(attempt.send_time)};
   if (request.get_max_age) {
     message.max_age = request.get_max_age();
     message.is_withdrawn = !message.max_age;
@@ -519,8 +523,7 @@ void StorageClient::ScheduleRetry(PendingRequest& pending) {
   pending.retry_timer =
       executor_.ScheduleAfter(ComputeBackoff(executor_, pending.failure_count++), [this, &pending] {
         pending.retry_timer = 0;
-        // After a pause of this process, the deadline check may not have run yet.
-        if (!HasExpired(pending, executor_.GetTime())) RouteRequest(pending);
+        RouteRequest(pending);
       });
 }
 
@@ -555,12 +558,11 @@ void StorageClient::DeliverResult(std::unique_ptr<PendingRequest> pending, Resul
 }
 
 void StorageClient::HandleMapChange() {
-  const TimePoint now = executor_.GetTime();
   for (const auto& [id, pending] : requests_) {
     if (pending->request.kind == RequestKind::kChunkRead) continue;
     const ObjectTarget& target = pending->request.target;
     const GroupInfo* group = map_cache_.map().FindGroup(target.object.group);
-    if (group == nullptr || group->epoch == target.epoch || HasExpired(*pending, now)) continue;
+    if (group == nullptr || group->epoch == target.epoch) continue;
     pending->failure_count = 0;
     pending->avoided_disk.reset();
     RouteRequest(*pending);

@@ -84,6 +84,7 @@ struct StorageReply {
   uint64_t pending_append_end = 0;
   bool may_have_moved = false;              // See WriteReply.
   std::vector<ByteRange> unwritten_ranges;  // See ReadReply.
+  bool has_ignored_data = false;
 };
 
 using StorageCallback = absl::AnyInvocable<void(const StorageRequest&, Result<StorageReply>)>;
@@ -194,7 +195,7 @@ class StorageClient {
   void DrainChannel(Channel& channel);
   void SendAttempt(PendingRequest& pending, Channel* channel);
   void SendRead(const Address& address, const PendingRequest& pending, Attempt attempt);
-  void SendWrite(const Address& address, const PendingRequest& pending, Attempt attempt, TimePoint send_time);
+  void SendWrite(const Address& address, const PendingRequest& pending, Attempt attempt);
   void SendChunkRead(const Address& address, const PendingRequest& pending, Attempt attempt);
   void AdaptWriteTimeout(Duration latency);
   void AdaptDeliveryWindow(Channel& channel, const Attempt& attempt, bool is_delivered);

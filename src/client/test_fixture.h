@@ -57,9 +57,11 @@ class ClientTest : public testing::Test {
   static constexpr const char* kMetadataAddress = "metadata:1";
 
   struct TestClient {
-    TestClient(ClientTest& test, const std::string& host, const Peer& identity = {.is_server = true})
+    TestClient(ClientTest& test, const std::string& host, const Peer& identity = {.is_server = true},
+               std::shared_ptr<SharedLockTable> shared_locks = nullptr)
         : transport(test.network.CreateTransport(test.executor, host, identity)),
-          core(test.executor, transport, {.metadata_addresses = {kMetadataAddress}}) {}
+          core(test.executor, transport,
+               {.metadata_addresses = {kMetadataAddress}, .shared_locks = std::move(shared_locks)}) {}
 
     InterceptingTransport transport;
     ClientCore core;

@@ -153,9 +153,10 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
             FailPiece(piece, std::move(result.error()));
           };
           if (code == ErrorCode::kCapabilityExpired)
-            return access_.handle->RenewCapability(deadline_, std::move(resume));
+            return access_.handle->RenewCapability(GetDeadline(piece), std::move(resume));
           layouts_.RequestMove(*access_.handle, piece.offset, generation,
-                               piece.refusal_count > kPersistentRefusalCount, deadline_, std::move(resume));
+                               piece.refusal_count > kPersistentRefusalCount, GetDeadline(piece),
+                               std::move(resume));
         });
   }
 
@@ -170,7 +171,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   // Repeats `piece` once the leader has confirmed the handle.
   void RetryWhenConfirmed(const Piece& piece) {
     context_.executor.Post([this, self = shared_from_this(), piece] {
-      access_.handle->Confirm(is_write_ ? layouts_.generation() : 0, deadline_,
+      access_.handle->Confirm(is_write_ ? layouts_.generation() : 0, GetDeadline(piece),
                               [this, self, piece](Result<void> checked) {
                                 const auto resume = [this, self, piece](Result<void> result) {
                                   result ? RetryPiece(piece) : FailPiece(piece, std::move(result.error()));
@@ -178,7 +179,8 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
                                 if (!checked || !is_write_ || ignores_lost_locks_) return resume(checked);
                                 checked = access_.handle->CheckLocks(lock_loss_count_);
                                 if (!checked) return resume(checked);
-                                access_.handle->user_locks().Verify(user_loss_count_, deadline_, resume);
+                                access_.handle->user_locks().Verify(user_loss_count_, GetDeadline(piece),
+                                                                    resume);
                               });
     });
   }
@@ -193,6 +195,11 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   ClientContext& context() { return context_; }
   const HandleAccess& access() const { return access_; }
   const Deadline& deadline() const { return deadline_; }
+  // A write that may have taken effect is not repeated after kMaxRetryAge, so it waits no longer.
+  Deadline GetDeadline(const Piece& piece) const {
+    if (!piece.write.may_have_taken_effect) return deadline_;
+    return {std::min(deadline_.time, piece.write.start_time + kMaxRetryAge), deadline_.cancellation};
+  }
   std::optional<Error>& error() { return error_; }
 
  private:
@@ -275,12 +282,13 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
                                  .known_base = GetKnownBase(map->layout().bases, offset),
                                  .layout_version = map->layout().map_version,
                                  .has_base_data = is_write_ && IsBelowBaseDataEnd(map->layout().bases,
-                                                                                  AlignDown(offset, unit))},
+                                                                                  AlignDown(offset, unit)),
+                                 .is_in_base = FindBase(map->layout().bases, offset) != nullptr},
                       .tag = tag_,
                       .offset = offset,
                       .length = static_cast<uint32_t>(std::min(piece.length, end - offset)),
                       .operation_start_time = start_time_,
-                      .deadline = deadline_,
+                      .deadline = GetDeadline(piece),
                       .source = &handle.source()});
   }
 
@@ -296,8 +304,8 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   void ResolveLayout(const Piece& piece, uint32_t index, bool must_be_fresh = false) {
     const std::optional<uint64_t> write_offset = is_write_ ? std::optional(piece.offset) : std::nullopt;
     layouts_.Resolve(
-        {access_.handle, index, is_write_ ? piece.extent_length : 0, must_be_fresh, write_offset}, deadline_,
-        [this, self = shared_from_this(), piece](Result<bool> is_allocated) {
+        {access_.handle, index, is_write_ ? piece.extent_length : 0, must_be_fresh, write_offset},
+        GetDeadline(piece), [this, self = shared_from_this(), piece](Result<bool> is_allocated) {
           if (!is_allocated) return FailPiece(piece, std::move(is_allocated.error()));
           *is_allocated ? RetryPiece(piece) : HandleHole(piece);
         });
@@ -581,7 +589,7 @@ class WriteTransfer final : public Transfer {
       }
       if (holder.handle->is_closed() || holder.handle->IsConfirmed()) continue;
       holder.handle->Confirm(
-          /*generation=*/0, deadline(),
+          /*generation=*/0, GetDeadline(piece),
           [this, self = shared_from_this(), piece, handle = holder.handle](Result<void> confirmed) {
             confirmed || handle->is_closed() ? RetryPiece(piece)
                                              : FailPiece(piece, std::move(confirmed.error()));

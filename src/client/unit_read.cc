@@ -177,7 +177,8 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
       return RunAfter(kGroupWait - std::min(wait, kGroupWait), &UnitRead::CheckWhetherGroupIsEmpty);
     }
     const auto is_in_base = [this](ByteRange range) { return base_ && !base_->MapFileRange(range).empty(); };
-    if (MayLackWrites() && std::ranges::any_of(group_reply_->unwritten_ranges, is_in_base)) {
+    if (MayLackWrites() &&
+        (group_reply_->has_ignored_data || std::ranges::any_of(group_reply_->unwritten_ranges, is_in_base))) {
       Finish(MakeError(ErrorCode::kCorrupt,
                        "group {} may have lost a write to offset {} of file {} that followed its migration",
                        request_.target.object.group, range_.begin, request_.target.object.file));

@@ -9,6 +9,44 @@ void UserLocks::UpdateHolder(HandleState& handle) {
   const bool is_holder = handle.HasLocks() && !handle.is_closed();
   if (is_holder && entry == holders_.end()) holders_.push_back(handle.shared_from_this());
   if (!is_holder && entry != holders_.end()) holders_.erase(entry);
+  PublishLocks();
+}
+
+void UserLocks::RecordLoss() {
+  // In this order, a change that starts on another thread sees either the lost lock or the earlier count.
+  PublishLocks();
+  ++loss_count_;
+  if (shared_) shared_->RecordLoss();
+}
+
+void UserLocks::PublishLocks() {
+  if (!shared_) return;
+  if (holders_.empty()) return shared_->SetEntry(client_, std::nullopt);
+  const TimePoint now = executor_.GetTime();
+  SharedLockTable::Entry entry{holders_.front()->id()};
+  for (const std::shared_ptr<HandleState>& holder : holders_) {
+    entry.has_lost_lock |= !holder->CheckLocks(holder->lock_loss_count());
+    entry.confirmed_until =
+        std::min(entry.confirmed_until,
+                 holder->IsConfirmed() ? now + holder->GetRemainingSessionTime() : TimePoint::min());
+  }
+  shared_->SetEntry(client_, entry);
+  if (std::exchange(is_publication_scheduled_, true)) return;
+  executor_.ScheduleAfter(kDeadlineCheckInterval, [this] {
+    is_publication_scheduled_ = false;
+    RequestConfirmations();  // Another thread may be waiting for them.
+    PublishLocks();
+  });
+}
+
+SharedLockTable::Summary UserLocks::SummarizeOtherThreads() const {
+  return shared_ ? shared_->SummarizeOthers(client_) : SharedLockTable::Summary();
+}
+
+void UserLocks::RequestConfirmations() {
+  for (const std::shared_ptr<HandleState>& holder : std::vector(holders_)) {
+    if (!holder->IsConfirmed()) holder->RequestConfirmation();
+  }
 }
 
 std::shared_ptr<HandleState> UserLocks::FindUnconfirmedHolder() const {
@@ -16,19 +54,34 @@ std::shared_ptr<HandleState> UserLocks::FindUnconfirmedHolder() const {
   return holder == holders_.end() ? nullptr : *holder;
 }
 
-bool UserLocks::AreCurrent() const { return std::ranges::all_of(holders_, &HandleState::AreLocksCurrent); }
+bool UserLocks::AreCurrent() const {
+  if (IsEmpty()) return true;
+  const SharedLockTable::Summary others = SummarizeOtherThreads();
+  return !others.has_lost_lock && executor_.GetTime() < others.confirmed_until &&
+         std::ranges::all_of(holders_, &HandleState::AreLocksCurrent);
+}
 
 Result<void> UserLocks::Check(uint64_t loss_count) const {
   for (const std::shared_ptr<HandleState>& holder : holders_)
     FAIRFS_RETURN_IF_ERROR(holder->CheckLocks(holder->lock_loss_count()));
-  if (loss_count == loss_count_) return {};
+  if (!SummarizeOtherThreads().has_lost_lock && loss_count == this->loss_count()) return {};
   return MakeError(ErrorCode::kIoError, "the session has expired, and a lock of the caller was lost");
 }
 
 void UserLocks::Verify(uint64_t loss_count, const Deadline& deadline, Callback<void> done) {
+  const bool are_current = AreCurrent();  // Before the check, which then sees each earlier loss.
   const Result<void> checked = Check(loss_count);
-  const std::shared_ptr<HandleState> holder = checked ? FindUnconfirmedHolder() : nullptr;
-  if (!holder) return done(checked);
+  if (!checked || are_current) return done(checked);
+  const std::shared_ptr<HandleState> holder = FindUnconfirmedHolder();
+  if (!holder) {
+    if (deadline.HasPassed(executor_.GetTime()))
+      return done(deadline.MakeExpiryError(false, "waiting for the metadata servers to confirm a lock"));
+    executor_.ScheduleAfter(kDeadlineCheckInterval,
+                            [this, loss_count, deadline, done = std::move(done)]() mutable {
+                              Verify(loss_count, deadline, std::move(done));
+                            });
+    return;
+  }
   holder->Confirm(
       /*generation=*/0, deadline,
       [this, loss_count, deadline, holder, done = std::move(done)](Result<void> confirmed) mutable {
@@ -39,12 +92,12 @@ void UserLocks::Verify(uint64_t loss_count, const Deadline& deadline, Callback<v
 }
 
 // A session loses all its handles and locks together, so one handle stands for them.
-Result<HandleId> UserLocks::PrepareAttempt(uint64_t loss_count) {
+Result<void> UserLocks::PrepareAttempt(uint64_t loss_count, RequestContext& context) {
+  context.lock_handle = holders_.empty() ? 0 : holders_.front()->id();
+  context.other_lock_handles = SummarizeOtherThreads().handles;
   FAIRFS_RETURN_IF_ERROR(Check(loss_count));
-  if (AreCurrent()) return holders_.empty() ? 0 : holders_.front()->id();
-  for (const std::shared_ptr<HandleState>& holder : holders_) {
-    if (!holder->IsConfirmed()) holder->RequestConfirmation();
-  }
+  if (AreCurrent()) return {};
+  RequestConfirmations();
   return MakeError(ErrorCode::kUnavailable, "the leader has yet to confirm the locks of the caller");
 }
 

@@ -1,3 +1,4 @@
+#include "client/shared_lock_table.h"
 #include "client/test_fixture.h"
 
 namespace fairfs {
@@ -221,6 +222,82 @@ TEST_F(UserLocksTest, LaterExpiryDoesNotRestoreALockThatWasTakenAfterAnEarlierOn
     ASSERT_OK(reply);
     EXPECT_EQ(reply->has_restored_locks, handle != old_handle);
   }
+}
+
+// Two cores stand for the threads of one client. The first has the lock, and the second makes the changes.
+class SharedLocksTest : public UserLocksTest {
+ protected:
+  void SetUp() override {
+    UserLocksTest::SetUp();
+    ASSERT_OK(SetLock(*lock_file, {}));
+    thread_lock_file = Open(lock_thread, "lock");
+    thread_data_file = Open(data_thread, "data");
+    ASSERT_OK(SetLock(*thread_lock_file, kExclusiveLock));
+  }
+
+  void LoseLock() {
+    isolated_hosts = {"lock_thread"};
+    executor.RunFor(kExpiryTime);
+    UpdateAsNextHolder();
+  }
+
+  // Holds back the second core's next request of `type` until the next holder has written.
+  void DelayRequestUntilLockIsLost(MessageType type, const std::function<void()>& start_change) {
+    Task deliver;
+    data_thread.transport.interceptor = [&, type](const Address& address, const Message& message,
+                                                  Callback<Message>& done) {
+      if (message.type != type) return false;
+      deliver = [this, address, message, done = std::move(done)]() mutable {
+        data_thread.transport.Call(address, Lane::kData, message, 10s, std::move(done));
+      };
+      return true;
+    };
+    start_change();
+    LoseLock();
+    data_thread.transport.interceptor = nullptr;
+    ASSERT_TRUE(deliver);
+    deliver();
+    executor.RunFor(1s);
+    isolated_hosts = {};
+  }
+
+  const std::shared_ptr<SharedLockTable> table = std::make_shared<SharedLockTable>();
+  TestClient lock_thread{*this, "lock_thread", {.is_server = true}, table};
+  TestClient data_thread{*this, "data_thread", {.is_server = true}, table};
+  std::shared_ptr<FileHandle> thread_lock_file, thread_data_file;
+};
+
+TEST_F(SharedLocksTest, LostLockFailsTheChangesOfAnotherThreadUntilTheUnlock) {
+  executor.RunFor(kExpiryTime);
+  EXPECT_OK(Write(*thread_data_file, 0, "own"));
+  EXPECT_OK(Call(data_thread, MakeNodeRequest{.path = {.path = "directory"}, .type = FileType::kDirectory}));
+  LoseLock();
+  EXPECT_ERROR(Write(*thread_data_file, 0, "bad", {.timeout = 1s}), ErrorCode::kDeadlineExceeded);
+  isolated_hosts = {};
+  EXPECT_ERROR(Write(*thread_data_file, 0, "bad"), ErrorCode::kIoError);
+  EXPECT_ERROR(Call(data_thread, RemoveRequest{.path = {.path = "data"}}), ErrorCode::kIoError);
+  EXPECT_EQ(Read(*other_data_file, 0, 3), "new");
+  ASSERT_OK(SetLock(*thread_lock_file, {}));
+  EXPECT_OK(Write(*thread_data_file, 0, "own"));
+}
+
+TEST_F(SharedLocksTest, DelayedWriteOfAnotherThreadDoesNotReplaceTheNextHoldersData) {
+  DelayRequestUntilLockIsLost(WriteRequest::kType, [&] {
+    thread_data_file->Write(0, std::string_view("bad"), {},
+                            [&](Result<void> result) { change_result = result; });
+  });
+  EXPECT_ERROR(WaitForChange(), ErrorCode::kIoError);
+  EXPECT_EQ(Read(*other_data_file, 0, 3), "new");
+}
+
+TEST_F(SharedLocksTest, DelayedRemovalOfAnotherThreadIsRefused) {
+  DelayRequestUntilLockIsLost(RemoveRequest::kType, [&] {
+    data_thread.core.CallMetadata(RemoveRequest{.path = {.path = "data"}}, {}, [&](const auto& reply) {
+      change_result = reply ? Result<void>() : ForwardError(reply);
+    });
+  });
+  EXPECT_ERROR(WaitForChange(), ErrorCode::kIoError);
+  EXPECT_OK(Call(second, StatRequest{.path = {.path = "data"}}));
 }
 
 }  // namespace

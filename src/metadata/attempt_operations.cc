@@ -200,6 +200,9 @@ Result<EmptyReply> Execute(Operation& operation, const CommitAttemptRequest& req
   FAIRFS_RETURN_IF_ERROR(CheckGroups(map, *target, attempt->base));
   Result<std::vector<BaseRecord>> replaced = AddBase(target->layout.bases, attempt->base);
   FAIRFS_RETURN_IF_ERROR(replaced);
+  // A group may have failed unnoticed, and then never confirms its eviction.
+  std::ranges::find(target->layout.bases.bases, request.attempt, &BaseRecord::id)->retired_end =
+      ComputeInheritedRetiredEnd(attempt->base.range.begin, *replaced);
   for (BaseRecord& base : *replaced)
     RetireBase(transaction, attempt->file, attempt->segment, std::move(base));
   attempt->state = AttemptState::kEvicting;

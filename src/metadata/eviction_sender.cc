@@ -96,7 +96,7 @@ void EvictionSender::EndAttempt(const AttemptId& id, uint64_t retired_end) {
     };
     for (BaseRecord& base : layout->bases.bases) {
       if (base.id == id.base && std::ranges::none_of(attempt->objects, is_lost))
-        base.retired_end = retired_end;
+        base.retired_end = std::max(base.retired_end, retired_end);
     }
     StoreSegment(transaction, *inode, *layout);
     LogExpiry(transaction, *attempt, *layout, cluster_.map().version);

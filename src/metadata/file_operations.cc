@@ -355,12 +355,15 @@ Result<OpenReply> Execute(Operation& operation, const OpenRequest& request) {
   if (!operation.is_unlogged) StoreHandle(operation, request, *inode, handle);
 
   inode->is_truncating = false;  // The reply describes the state after the truncation.
+  std::vector<SegmentLayout> segments;
   const uint32_t count = request.truncate ? 1 : CountOpenReplySegments(*inode);
+  // The truncation has yet to remove the bases.
+  if (!request.truncate || !inode->MayHaveEvictions())
+    segments = LoadSegments(transaction, *inode, 0, count, count, ScanOrder::kAscending);
   return OpenReply{
       .handle = id.sequence,
       .is_created = is_created,
-      .file = BuildView(operation, *inode, handle,
-                        LoadSegments(transaction, *inode, 0, count, count, ScanOrder::kAscending)),
+      .file = BuildView(operation, *inode, handle, std::move(segments)),
       .write_behind_bytes = request.is_writable ? LoadWriteBehindBytes(transaction, *inode) : std::nullopt,
       .leader_time = std::max(transaction.time(), inode->report_floor - operation.clock_offset + 1ns),
       .is_over_quota = request.is_writable && !CheckQuota(transaction, *inode, 1),

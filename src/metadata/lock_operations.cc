@@ -184,12 +184,17 @@ bool RestoreExpiredLocks(Operation& operation, FileId file, const OpenRequest& r
 
 Result<void> CheckLockHandle(Operation& operation) {
   const RequestContext& context = operation.context;
-  if (context.lock_handle == 0 || operation.transaction.Get<HandleRecord>(
-                                      MakeKey(Table::kHandle, context.id.client, context.lock_handle)))
-    return {};
-  return MakeError(ErrorCode::kUnavailable,
-                   "handle {} of the caller's locks is closed or its session has expired",
-                   context.lock_handle);
+  std::vector<SessionHandle> handles = context.other_lock_handles;
+  if (context.lock_handle != 0) handles.push_back({context.id.client, context.lock_handle});
+  if (handles.size() > kMaxLockHandleCount)
+    return MakeError(ErrorCode::kLimitExceeded, "lock handle count {} exceeds {}", handles.size(),
+                     kMaxLockHandleCount);
+  for (const auto& [client, handle] : handles) {
+    if (operation.transaction.Get<HandleRecord>(MakeKey(Table::kHandle, client, handle))) continue;
+    return MakeError(ErrorCode::kUnavailable,
+                     "handle {} of the caller's locks is closed or its session has expired", handle);
+  }
+  return {};
 }
 
 void ReleaseLocks(Transaction& transaction, ClientId client, FileId file, bool is_expiry) {

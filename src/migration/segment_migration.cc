@@ -82,6 +82,7 @@ Coroutine SegmentMigration::MigrateRanges(Callback<void> done) {
 }
 
 Result<AttemptRecord> SegmentMigration::PlanAttempt(RangeSnapshot snapshot, const CodeSetTable& table) {
+  snapshot.stored_ranges = SubtractRanges(snapshot.stored_ranges, snapshot.ignored_ranges);
   // The leader issues the id.
   BaseRequest request{BaseId{1}, claim_.segment.file, snapshot.range, snapshot.stored_ranges,
                       snapshot.has_exact_holes};
@@ -91,7 +92,9 @@ Result<AttemptRecord> SegmentMigration::PlanAttempt(RangeSnapshot snapshot, cons
     std::vector<ByteRange> inherited =
         SubtractRanges(ClipRanges(old.data_ranges, {0, old.end}), snapshot.hidden_ranges);
     if (snapshot.has_exact_holes) inherited = SubtractRanges(inherited, snapshot.stored_ranges);
-    if (HasDoubtfulUnit(context_.map(), segment_.layout, old, inherited)) {
+    if (HasDoubtfulUnit(context_.map(), segment_.layout, old, inherited) ||
+        HasDoubtfulUnit(context_.map(), segment_.layout, old,
+                        ClipRanges(snapshot.ignored_ranges, old.range))) {
       return MakeError(ErrorCode::kUnsupported, "a group may have lost writes to file {} from offset {} on",
                        claim_.segment.file, old.range.begin);
     }

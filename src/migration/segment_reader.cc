@@ -9,6 +9,7 @@
 #include "protocol/eviction_messages.h"
 #include "protocol/extent_messages.h"
 #include "protocol/pools.h"
+#include "protocol/retirement.h"
 #include "replication/peer_messages.h"
 
 namespace fairfs {
@@ -127,7 +128,8 @@ Coroutine SegmentReader::TakeSnapshot(ByteRange range, Callback<RangeSnapshot> d
   });
   if (!result) co_return done(ForwardError(result));
   std::ranges::sort(snapshot.objects, {}, &ObjectSnapshot::group);
-  for (std::vector<ByteRange>* ranges : {&snapshot.stored_ranges, &snapshot.hidden_ranges})
+  for (std::vector<ByteRange>* ranges :
+       {&snapshot.stored_ranges, &snapshot.hidden_ranges, &snapshot.ignored_ranges})
     *ranges = MergeRanges(std::move(*ranges), /*max_gap=*/0, SIZE_MAX);
   done(std::move(snapshot));
 }
@@ -153,11 +155,10 @@ Coroutine SegmentReader::CallPrimary(GroupId group, Request request, Callback<ty
 }
 
 Coroutine SegmentReader::ListHiddenRanges(GroupId group, RangeSnapshot& snapshot, Callback<void> done) {
+  const std::vector<BaseRecord>& bases = stripes_.layout().bases.bases;
   std::vector<ByteRange> base_ranges;
-  for (const BaseRecord& base : stripes_.layout().bases.bases) {
-    const ByteRange bounds{snapshot.range.begin, std::min(snapshot.range.end, base.end)};
-    std::ranges::copy(ClipRanges(base.data_ranges, bounds), std::back_inserter(base_ranges));
-  }
+  for (const BaseRecord& base : bases) base_ranges.push_back(base.range);
+  base_ranges = ClipRanges(base_ranges, snapshot.range);
   if (base_ranges.empty()) co_return done({});
   ListExtentsRequest request{{.group = group}, BuildTarget(group).object, base_ranges.front().begin};
   while (request.offset < base_ranges.back().end) {
@@ -165,17 +166,34 @@ Coroutine SegmentReader::ListHiddenRanges(GroupId group, RangeSnapshot& snapshot
         [&](auto resume) { CallPrimary(group, request, std::move(resume)); });
     if (!page) co_return done(ForwardError(page));
     for (const Extent& extent : page->extents) {
-      if (!extent.is_hole || IsLostPageVersion(extent.version)) continue;
-      for (const ByteRange& range : ClipRanges(base_ranges, {extent.offset, extent.end()})) {
-        // A hole also spans the units of other groups.
-        ForEachUnit(range, stripes_.layout().stripe_unit, [&](ByteRange part) {
-          if (stripes_.GetGroup(part.begin) == group) snapshot.hidden_ranges.push_back(part);
-        });
-      }
+      for (const ByteRange& range : ClipRanges(base_ranges, {extent.offset, extent.end()}))
+        ClassifyExtent(group, extent, range, page->evictions, snapshot);
     }
     request.offset = page->end;
   }
   done({});
+}
+
+void SegmentReader::ClassifyExtent(GroupId group, const Extent& extent, ByteRange range,
+                                   std::span<const EvictionRecord> evictions, RangeSnapshot& snapshot) const {
+  // A hole also spans the units of other groups.
+  const auto append_own_units = [&](ByteRange whole, std::vector<ByteRange>& ranges) {
+    ForEachUnit(whole, stripes_.layout().stripe_unit, [&](ByteRange part) {
+      if (stripes_.GetGroup(part.begin) == group) ranges.push_back(part);
+    });
+  };
+  const BaseRecord& base = *FindBase(stripes_.layout().bases, range.begin);
+  const EvictionRecord* eviction = FindEviction(evictions, range.begin);
+  if (MayPrecedeBase(*context_.map().FindGroup(group), extent.version, base.id,
+                     eviction == nullptr ? BaseId{} : eviction->base)) {
+    if (extent.is_hole) return;
+    append_own_units(range, snapshot.ignored_ranges);
+    uint64_t& data_end = std::ranges::find(snapshot.objects, group, &ObjectSnapshot::group)->data_end;
+    if (range.begin < data_end && data_end <= range.end) data_end = 0;
+  } else if (extent.is_hole && !IsLostPageVersion(extent.version)) {
+    for (const ByteRange& data : ClipRanges(base.data_ranges, {range.begin, std::min(range.end, base.end)}))
+      append_own_units(data, snapshot.hidden_ranges);
+  }
 }
 
 Coroutine SegmentReader::SnapshotObject(GroupId group, RangeSnapshot& snapshot, Callback<void> done) {
@@ -208,6 +226,7 @@ StorageRequest SegmentReader::BuildRead(ByteRange range) {
   // The worker has many reads in flight. Read-ahead would only pin the zones that the eviction is to free.
   if (is_on_flash_) request.streaming_unit = kNoReadAhead;
   request.target.known_base = GetKnownBase(stripes_.layout().bases, range.begin);
+  request.target.is_in_base = FindBase(stripes_.layout().bases, range.begin) != nullptr;
   return request;
 }
 

@@ -3,6 +3,7 @@
 
 #include "erasure/reed_solomon.h"
 #include "migration/worker_context.h"
+#include "store/record.h"
 
 namespace fairfs {
 
@@ -13,6 +14,8 @@ struct RangeSnapshot {
   bool has_exact_holes = true;
   // The data of bases that a truncation's hole hides. Only a restore leaves any. Sorted and not adjacent.
   std::vector<ByteRange> hidden_ranges;
+  // The stored data that reads ignore; see MayPrecedeBase. Sorted and not adjacent.
+  std::vector<ByteRange> ignored_ranges;
 };
 
 // It never fetches another layout, so a request that an object refuses as stale is an error. It must outlive
@@ -38,6 +41,9 @@ class SegmentReader {
   template <typename Request>
   Coroutine CallPrimary(GroupId group, Request request, Callback<typename Request::Reply> done);
   Coroutine ListHiddenRanges(GroupId group, RangeSnapshot& snapshot, Callback<void> done);
+  // Adds `range`, a part of `extent` inside one base, to the hidden or the ignored ranges if it is either.
+  void ClassifyExtent(GroupId group, const Extent& extent, ByteRange range,
+                      std::span<const EvictionRecord> evictions, RangeSnapshot& snapshot) const;
   Coroutine SnapshotObject(GroupId group, RangeSnapshot& snapshot, Callback<void> done);
   void ReadUnit(ByteRange range, PieceParts& parts, Callback<void> done);
   Coroutine ReadBase(std::shared_ptr<const BaseMap> base, PieceParts& parts, Callback<void> done);

@@ -44,6 +44,7 @@ struct DiskInfo {
   bool is_flash = false;
   // While this is set, the disk's old data is not copied elsewhere if it is down. The leader clears it.
   std::optional<WallTime> maintenance_end_time;
+  bool is_given_up = false;  // `disk accept-loss` has named it since it was last up, so no read waits for it.
 
   bool IsPlaceable() const { return is_up && mode == DiskMode::kActive; }
   // Outside the leader, `sequence_floor` and `recorded_free_bytes` can be of any age, but this is current.
@@ -97,13 +98,16 @@ struct GroupInfo {
   // A merge may have added writes of up to this epoch that a seal did not report, so their units have moved.
   Epoch uncertain_epoch;
   PoolId pool;  // A member in another pool leaves as soon as a disk of this one can take its copy.
-  // Unless zero, the loss of every full copy was accepted just after this version of the map. The objects may
-  // lack earlier writes and eviction records, so layouts of this version or an earlier one are refused.
+  // Unless zero, the loss of every copy of an epoch was accepted just after this version of the map. The
+  // objects may lack earlier writes and eviction records, so layouts of this version or an earlier one are
+  // refused.
   uint64_t lost_version = 0;
   // The floor: eviction records from before this version of the map, which began `expiry_epoch`, may have
   // expired. So an older layout can access only ranges that its object stores. See journal/expiry.md.
   uint64_t expiry_version = 0;
   Epoch expiry_epoch;
+  // That loss concerns only the epochs below this one. See MayPrecedeBase.
+  Epoch first_intact_epoch;
 
   const GroupMember* FindMember(DiskId disk) const;
   bool IsServerAllowed(ServerId server) const;

@@ -34,6 +34,13 @@ struct Credentials {
 // close it. Zero is no handle.
 using HandleId = uint64_t;
 
+inline constexpr size_t kMaxLockHandleCount = 256;  // In one request: one for each thread of a client.
+
+struct SessionHandle {
+  ClientId client;
+  HandleId handle = 0;
+};
+
 struct RequestContext {
   static constexpr size_t kRequiredFieldCount = 4;
 
@@ -52,6 +59,8 @@ struct RequestContext {
   // The version of the map after the last `disk accept-loss` that the client knows of. It takes no server
   // with an earlier map for a witness of an outage.
   uint64_t loss_map_version = 0;
+  // As `lock_handle`, for the sessions of the client's other threads.
+  std::vector<SessionHandle> other_lock_handles;
 };
 
 // A path relative to the directory `base`, as in openat. An absolute path starts at the root, and an empty

@@ -63,9 +63,23 @@ bool HasDoubtfulUnit(const ClusterMap& map, const SegmentLayout& layout, const B
   return false;
 }
 
+bool MayPrecedeBase(const GroupInfo& group, Version version, BaseId base, BaseId evicted_base) {
+  return version.epoch < group.first_intact_epoch && evicted_base < base;
+}
+
 void DistrustBase(BaseRecord& base, uint64_t offset) {
   base.map_version = 0;
   base.retired_end = std::min(base.retired_end, offset);
+}
+
+uint64_t ComputeInheritedRetiredEnd(uint64_t begin, std::span<const BaseRecord> replaced) {
+  uint64_t end = begin;
+  for (const BaseRecord& base : replaced) {
+    if (base.range.begin != end) break;
+    end = std::max(end, AlignDown(base.retired_end, kMaxStripeUnit));
+    for (const BaseReopening& reopening : base.reopenings) end = std::min(end, reopening.begin);
+  }
+  return end > begin ? end : 0;
 }
 
 bool ReopenBase(SegmentBases& segment, GroupId group, uint64_t offset, uint64_t map_version,

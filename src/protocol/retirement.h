@@ -28,10 +28,19 @@ bool MayHaveLostWrites(const BaseRecord& base, GroupId group, uint64_t offset, u
 bool HasDoubtfulUnit(const ClusterMap& map, const SegmentLayout& layout, const BaseRecord& base,
                      std::span<const ByteRange> ranges);
 
+// True if an extent with `version`, inside the range of `base`, may be an old copy of bytes that `base` has
+// replaced, and so counts as unwritten. An accepted loss can keep such a copy and lose the eviction record.
+// `evicted_base` is that of the object's record for the extent, or 0.
+bool MayPrecedeBase(const GroupInfo& group, Version version, BaseId base, BaseId evicted_base);
+
 // In the lost ranges of a file, every group counts as having at least this `lost_version`.
 inline constexpr uint64_t kRestoreLossVersion = 1;
 // Records that a restore may have lost writes that `base` lacks from `offset` on.
 void DistrustBase(BaseRecord& base, uint64_t offset);
+
+// Returns the first `retired_end` of a base that begins at `begin` and replaces the sorted `replaced`: the
+// end of the bytes that were retired in them. No client can write there before it has reopened the new base.
+uint64_t ComputeInheritedRetiredEnd(uint64_t begin, std::span<const BaseRecord> replaced);
 
 // Makes the unit writable unless `group` is one of the sorted `closed_groups`. Returns whether that has
 // changed `segment`. A base's first reopening begins at the unit, so appends leave the earlier data retired.

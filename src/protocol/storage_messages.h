@@ -33,6 +33,7 @@ struct ObjectTarget {
   // SegmentLayout::map_version, unless the request does not depend on the bases. See GroupInfo::lost_version.
   uint64_t layout_version = UINT64_MAX;
   bool has_base_data = false;  // Of a write's stripe unit, which therefore cannot move.
+  bool is_in_base = false;     // `known_base` is no floor, but the base that contains the request's offset.
 };
 
 // A writer's statement that it has no write in flight below `size`. If it writes sequentially, it will not
@@ -99,6 +100,7 @@ struct ReadReply {
   // Sorted file ranges of the request in which the object has neither data nor the hole of a truncation. The
   // segment's base supplies them. Empty if `known_base` is 0. If they cover the request, there is no payload.
   std::vector<ByteRange> unwritten_ranges;
+  bool has_ignored_data = false;  // They include stored data for which MayPrecedeBase holds.
 };
 
 // Reads a range inside one stripe unit. Sent to any synced member; a secondary may return kUsePrimary.

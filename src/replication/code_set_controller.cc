@@ -152,7 +152,10 @@ Result<ClusterMapUpdate> CodeSetController::AcceptLoss(const std::vector<DiskId>
   }
   CodeTableEditor editor(map_);
   RecordLostChunks({lost_disks.begin(), lost_disks.end()}, /*is_given_up=*/true, editor);
-  return ClusterMapUpdate{.code_tables = editor.TakeUpdates()};
+  ClusterMapUpdate update{.code_tables = editor.TakeUpdates()};
+  for (const DiskId id : std::set(lost_disks.begin(), lost_disks.end()))
+    update.disks.emplace_back(map_.disks[id.value]).is_given_up = true;
+  return update;
 }
 
 StripeHealth CodeSetController::GetHealth() const {

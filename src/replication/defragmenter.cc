@@ -75,9 +75,10 @@ Coroutine Defragmenter::RewriteRuns(ObjectId object, ByteRange range, Callback<u
       group_->disk.GetStore().PlanRead(object, range.begin, range.end - range.begin, kMaxBatchExtentCount);
   if (!version || !plan) co_return done(range.end);
   // A merge with a past member can add a write of an earlier epoch, and acknowledge its retry. A new version
-  // for older data would hide that write.
+  // for older data would hide that write. It would also let an old copy hide a base; see MayPrecedeBase.
   const GroupInfo& info = group_->info;
-  const Epoch first_epoch = info.is_merging || !info.past_memberships.empty() ? info.epoch : Epoch{};
+  const Epoch first_epoch =
+      info.is_merging || !info.past_memberships.empty() ? info.epoch : info.first_intact_epoch;
   std::vector<std::pair<uint64_t, Buffer>> rewrites;  // The offset and the data of each run.
   for (const std::span<const PlannedExtent> run : FindRuns(plan->extents, first_epoch)) {
     const Result<std::vector<ExtentData>> parts = co_await AwaitCallback<std::vector<ExtentData>>(

@@ -123,6 +123,7 @@ class DiskPlanner {
       spdlog::info("disk {} (server {}, slot {}) is {}", disk.id, disk.server, disk.slot,
                    is_up ? "up" : "down");
       disk.is_up = is_up;
+      disk.is_given_up = false;
       draft_.RecordReport(disk);
       if (is_up) RecordOldCopies(disk);
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/retirement.h"
 #include "replication/extent_diff.h"
 
 namespace fairfs {
@@ -33,10 +34,26 @@ bool HasUnwrittenRange(Store& store, const WriteRequest& request, uint64_t lengt
 }  // namespace
 
 Result<void> CheckReadBase(const GroupInfo& group, const ObjectTarget& target, const ReadPlan& plan) {
+  if (HasExtentFromLostEpoch(group, plan)) FAIRFS_RETURN_IF_ERROR(CheckBase(group, target, BaseId{}));
   Result<void> checked = CheckBase(group, target, plan.required_base);
   if (checked) checked = CheckExpiryVersion(group, target);
-  // Stored data is current under every base.
+  // Other stored data is current under every base.
   return checked || CountDataBytes(plan) == plan.length ? Result<void>() : checked;
+}
+
+bool RemoveExtentsBeforeBase(const GroupInfo& group, const ObjectTarget& target, ReadPlan& plan) {
+  if (!target.is_in_base || group.first_intact_epoch == Epoch{}) return false;
+  const uint64_t data_bytes = CountDataBytes(plan);
+  std::erase_if(plan.extents, [&](const PlannedExtent& planned) {
+    return MayPrecedeBase(group, planned.extent.version, target.known_base, plan.required_base);
+  });
+  return CountDataBytes(plan) != data_bytes;
+}
+
+bool HasExtentFromLostEpoch(const GroupInfo& group, const ReadPlan& plan) {
+  return std::ranges::any_of(plan.extents, [&](const PlannedExtent& planned) {
+    return planned.extent.version.epoch < group.first_intact_epoch;
+  });
 }
 
 Result<void> CheckWriteBase(const GroupInfo& group, const WriteRequest& request,

@@ -10,6 +10,10 @@ namespace fairfs {
 
 // Returns kStaleGeneration unless the sender has the base that supplies the gaps of `plan`.
 Result<void> CheckReadBase(const GroupInfo& group, const ObjectTarget& target, const ReadPlan& plan);
+// Removes the extents of `plan` for which MayPrecedeBase holds. Returns true if any of them has data.
+bool RemoveExtentsBeforeBase(const GroupInfo& group, const ObjectTarget& target, ReadPlan& plan);
+// True if only a reader with the segment's current bases can tell whether the extents of `plan` are valid.
+bool HasExtentFromLostEpoch(const GroupInfo& group, const ReadPlan& plan);
 // For a write that has not taken effect. `eviction` is the object's record at its offset. Returns
 // kStaleGeneration if the write names an older base, or if an evicted write may exceed its `version_limit`.
 Result<void> CheckWriteBase(const GroupInfo& group, const WriteRequest& request,

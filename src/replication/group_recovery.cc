@@ -36,20 +36,38 @@ std::vector<PastMembership> ListMemberships(const GroupInfo& group) {
   return memberships;
 }
 
-bool HasAllWrites(const GroupInfo& group, const PastMembership& membership,
-                  const std::vector<OnlineCopy>& copies) {
+// Returns the memberships whose writes no CompleteEpochRecord of `copies` covers.
+std::vector<PastMembership> ListNeededMemberships(const GroupInfo& group,
+                                                  const std::vector<OnlineCopy>& copies) {
+  const Epoch complete_epoch = std::ranges::max(copies, {}, &OnlineCopy::complete_epoch).complete_epoch;
+  std::vector<PastMembership> memberships = ListMemberships(group);
+  std::erase_if(memberships,
+                [&](const PastMembership& membership) { return membership.last_epoch < complete_epoch; });
+  return memberships;
+}
+
+enum class Coverage : uint8_t {
+  kNone,
+  kPresumed,  // A restarted copy has every write, unless it has lost some unnoticed.
+  kCertain,
+};
+
+Coverage GetCoverage(const GroupInfo& group, const PastMembership& membership,
+                     const std::vector<OnlineCopy>& copies) {
   size_t online_count = 0;
   std::set<ServerId> servers;  // The disks of one server can lose their tails, or be rolled back, together.
   bool has_intact_copy = false;
   for (const GroupMember& member : membership.members) {
     const auto copy = std::ranges::find(copies, member.disk, &OnlineCopy::disk);
     if (copy == copies.end()) continue;
-    if (copy->incarnation == member.incarnation) return true;
+    if (copy->incarnation == member.incarnation) return Coverage::kCertain;
     ++online_count;
     servers.insert(copy->server);
     has_intact_copy |= !IsIncomplete(group, member.disk);
   }
-  return has_intact_copy && (servers.size() >= 2 || online_count == membership.members.size());
+  if (!has_intact_copy) return Coverage::kNone;
+  return servers.size() >= 2 || online_count == membership.members.size() ? Coverage::kCertain
+                                                                          : Coverage::kPresumed;
 }
 
 // The primary has the highest complete epoch, so it ignores the uncommitted writes of earlier epochs that
@@ -141,15 +159,21 @@ std::optional<GroupInfo> PlanMerge(const GroupInfo& group, std::vector<OnlineCop
   // Only a synced member knows which uncommitted writes the past members must not bring back.
   if (std::ranges::none_of(copies, [&](const OnlineCopy& copy) { return IsSyncedMember(group, copy.disk); }))
     return std::nullopt;
-  const Epoch complete_epoch = std::ranges::max(copies, {}, &OnlineCopy::complete_epoch).complete_epoch;
-  for (const PastMembership& membership : ListMemberships(group)) {
-    if (membership.last_epoch >= complete_epoch && !HasAllWrites(group, membership, copies))
-      return std::nullopt;
+  for (const PastMembership& membership : ListNeededMemberships(group, copies)) {
+    if (GetCoverage(group, membership, copies) != Coverage::kCertain) return std::nullopt;
   }
   GroupInfo next = group;
   RecordPastMembership(group, next);
   StartMergingEpoch(next, std::move(copies));
   return next;
+}
+
+void RecordLostEpochs(GroupInfo& group, const std::vector<OnlineCopy>& copies, uint64_t map_version) {
+  for (const PastMembership& membership : ListNeededMemberships(group, copies)) {
+    if (GetCoverage(group, membership, copies) != Coverage::kNone) continue;
+    group.lost_version = map_version;
+    group.first_intact_epoch = std::max(group.first_intact_epoch, Epoch{membership.last_epoch.value + 1});
+  }
 }
 
 GroupInfo ForceMerge(GroupInfo group, std::vector<OnlineCopy> copies) {

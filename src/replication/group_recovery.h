@@ -43,6 +43,10 @@ void RecordPastMembership(const GroupInfo& previous, GroupInfo& next);
 // write.
 std::optional<GroupInfo> PlanMerge(const GroupInfo& group, std::vector<OnlineCopy> copies);
 
+// Records a loss after `map_version` if the writes of some epoch have no intact copy among `copies`, which
+// must not be empty. Precedes ForceMerge.
+void RecordLostEpochs(GroupInfo& group, const std::vector<OnlineCopy>& copies, uint64_t map_version);
+
 // As PlanMerge, but gives up all other copies. `copies` must not be empty.
 GroupInfo ForceMerge(GroupInfo group, std::vector<OnlineCopy> copies);
 

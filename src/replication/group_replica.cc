@@ -6,6 +6,7 @@
 
 #include "common/checksum.h"
 #include "common/concurrent_loop.h"
+#include "protocol/retirement.h"
 #include "replication/activation.h"
 #include "replication/catch_up.h"
 #include "replication/copy_source.h"
@@ -368,6 +369,7 @@ std::optional<uint64_t> GroupReplica::FindCommittedDataEnd(const ObjectId& objec
 void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_repaired,
                              ReplyCallback<ReadRequest> done) {
   bool is_committed = true;
+  const bool has_ignored_data = RemoveExtentsBeforeBase(group_->info, request.target, plan);
   const uint64_t data_length = CountDataBytes(plan);
   for (const PlannedExtent& planned : plan.extents) is_committed &= IsCommitted(planned.extent.version);
   const uint64_t end = request.offset + request.length;
@@ -389,6 +391,14 @@ void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_
     if (copied && data_length != request.length) copied = copier_->CheckDataEnd(plan.object, *data_end);
     if (!copied) return done(ForwardError(copied));
   }
+  // The object's end may be that of an old copy, and so lie past the end of the file.
+  if (data_length != request.length && request.target.is_in_base &&
+      MayPrecedeBase(group_->info, Version(), request.target.known_base, plan.required_base)) {
+    data_end = 0;
+    for (const PlannedExtent& planned : plan.extents) {
+      if (!planned.extent.is_hole) data_end = planned.extent.end();
+    }
+  }
   const uint64_t valid_end = std::clamp(*data_end, request.offset, end);
   const uint64_t hole_end = FindLastHoleEnd(plan, valid_end);
   std::vector<ByteRange> unwritten_ranges;
@@ -397,11 +407,12 @@ void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_
   if (!unwritten_ranges.empty() && unwritten_ranges.front() == ByteRange{request.offset, end}) {
     return done(WithPayload<ReadReply>{{.valid_length = static_cast<uint32_t>(valid_end - request.offset),
                                         .hole_end = static_cast<uint32_t>(hole_end - request.offset),
-                                        .unwritten_ranges = std::move(unwritten_ranges)}});
+                                        .unwritten_ranges = std::move(unwritten_ranges),
+                                        .has_ignored_data = has_ignored_data}});
   }
   ReadInBatches(
       group_->disk.storage, request.tag, std::move(plan), request.streaming_unit,
-      [self = shared_from_this(), request, is_repaired, valid_end, hole_end,
+      [self = shared_from_this(), request, is_repaired, valid_end, hole_end, has_ignored_data,
        unwritten_ranges = std::move(unwritten_ranges),
        done = std::move(done)](Result<ServedRead> read) mutable {
         if (read) {
@@ -409,7 +420,8 @@ void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_
                           .valid_length = static_cast<uint32_t>(valid_end - request.offset),
                           .checksum = ComputeChecksum(read->data.view()),
                           .hole_end = static_cast<uint32_t>(hole_end - request.offset),
-                          .unwritten_ranges = std::move(unwritten_ranges)};
+                          .unwritten_ranges = std::move(unwritten_ranges),
+                          .has_ignored_data = has_ignored_data};
           return done(WithPayload<ReadReply>{std::move(reply), std::move(read->data)});
         }
         if (read.error().code == ErrorCode::kCorrupt && !is_repaired)

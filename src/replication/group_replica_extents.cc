@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "common/checksum.h"
+#include "replication/eviction_checks.h"
 #include "replication/group_replica.h"
 #include "replication/plan_reader.h"
 
@@ -58,9 +59,12 @@ Result<ReadPlan> GroupReplica::PlanCommittedRanges(const ReadExtentsRequest& req
     std::optional<ReadPlan> plan =
         group_->disk.GetStore().PlanRead(request.target.object, begin, end - begin, kMaxBatchExtentCount);
     if (!plan || CountDataBytes(*plan) != end - begin || !std::ranges::all_of(plan->extents, is_committed) ||
+        HasExtentFromLostEpoch(group_->info, *plan) ||
         packed_plan.extents.size() + plan->extents.size() > kMaxBatchExtentCount) {
-      return MakeError(ErrorCode::kUnavailable,
-                       "range [{}, {}) has a hole, a recent write or too many extents", begin, end);
+      return MakeError(
+          ErrorCode::kUnavailable,
+          "range [{}, {}) has a hole, a recent write, a write of a lost epoch or too many extents", begin,
+          end);
     }
     if (copier_) FAIRFS_RETURN_IF_ERROR(copier_->CheckPlan(*plan));
     for (PlannedExtent& planned : plan->extents) {

@@ -202,12 +202,9 @@ Result<GroupInfo> MembershipController::AcceptLoss(const ClusterMap& map, const 
     copies.push_back(monitor_.GetOnlineCopy(*emptiest_disk, group.id));
   if (copies.empty()) return MakeError(ErrorCode::kUnavailable, "no active disk is up");
   spdlog::warn("group {} continues with the {} copies that are online", group.id, copies.size());
-  const bool has_full_copy = std::ranges::any_of(group.members, [&](const GroupMember& member) {
-    return member.is_synced && map.disks[member.disk.value].is_up;
-  });
-  GroupInfo next = ForceMerge(group, std::move(copies));
-  if (!has_full_copy) next.lost_version = map.version;
-  return next;
+  GroupInfo next = group;
+  RecordLostEpochs(next, copies, map.version);
+  return ForceMerge(std::move(next), std::move(copies));
 }
 
 }  // namespace fairfs

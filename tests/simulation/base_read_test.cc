@@ -242,18 +242,40 @@ TEST_F(BaseReadTest, ThirdLossGivesAnErrorAndNoWrongBytes) {
       for (SimulatedDisk& disk : host->disks()) disk.Wipe();
       if (is_replaced) host->Start();
     }
-    size_t error_count = 0;
-    for (uint64_t offset = 0; offset < kFileSize; offset += kReadSize) {
-      const Result<std::string> bytes = Read(reader, offset, kReadSize, ChunkReader::kMaxDownTime + 10s);
-      if (bytes) {
-        EXPECT_TRUE(*bytes == data_.substr(offset, kReadSize));
-      } else {
-        EXPECT_ERROR(bytes, ErrorCode::kCorrupt);
-        ++error_count;
+    const auto expect_errors = [&](ErrorCode code) {
+      size_t error_count = 0;
+      for (uint64_t offset = 0; offset < kFileSize; offset += kReadSize) {
+        const Result<std::string> bytes = Read(reader, offset, kReadSize, 40s);
+        if (bytes) {
+          EXPECT_TRUE(*bytes == data_.substr(offset, kReadSize));
+        } else {
+          EXPECT_ERROR(bytes, code);
+          if (++error_count == 2 && code != ErrorCode::kCorrupt) break;
+        }
       }
+      EXPECT_GT(error_count, 0);
+    };
+    expect_errors(ErrorCode::kDeadlineExceeded);  // Nothing tells that the disks will not return.
+    std::vector<DiskId> lost_disks;
+    const ClusterMap map = cluster_->GetStatus().value().map;
+    for (const DiskInfo& disk : map.disks) {
+      if (!disk.is_up) lost_disks.push_back(disk.id);
     }
-    EXPECT_GT(error_count, 0);
+    ASSERT_OK(cluster_->AcceptChunkLoss(lost_disks));
+    expect_errors(ErrorCode::kCorrupt);
   }
+}
+
+TEST_F(BaseReadTest, ReadWaitsInEachOutageOfTooManyMembers) {
+  StartWithMigratedFile(/*seed=*/1, {3, 2});
+  const File reader = Open(AddUser(), /*is_writable=*/false);
+  for (const Duration outage : {6s, 6s, 60s}) {
+    for (size_t index = 0; index < 3; ++index) cluster_->storage_hosts()[index].SetPaused(true);
+    EXPECT_ERROR(Read(reader, 0, kFileSize, outage), ErrorCode::kDeadlineExceeded);
+    for (size_t index = 0; index < 3; ++index) cluster_->storage_hosts()[index].SetPaused(false);
+    RunFor(35s);
+  }
+  ExpectContents(reader, data_);
 }
 
 TEST_F(BaseReadTest, ReadWaitsForALongOutageOfAllServers) {
@@ -263,7 +285,7 @@ TEST_F(BaseReadTest, ReadWaitsForALongOutageOfAllServers) {
   std::string bytes(kFileSize, '?');
   std::optional<Result<size_t>> length;
   reader->Read(0, bytes, {}, [&](Result<size_t> result) { length = std::move(result); });
-  RunFor(2 * ChunkReader::kMaxDownTime);
+  RunFor(60s);
   for (StorageHost& host : cluster_->storage_hosts()) host.Start();
   ASSERT_TRUE(cluster_->scheduler().RunUntil([&] { return length.has_value(); }, 30s));
   ASSERT_OK(*length);

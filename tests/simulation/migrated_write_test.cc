@@ -2,7 +2,9 @@
 #include <gtest/gtest-spi.h>
 
 #include "common/coroutine.h"
+#include "protocol/eviction_messages.h"
 #include "replication/group_recovery.h"
+#include "replication/peer_messages.h"
 #include "simulation/fault_schedule.h"
 #include "simulation/migrated_file_fixture.h"
 
@@ -106,6 +108,20 @@ TEST_F(MigratedWriteTest, SizeOfAnOpenFileFollowsEvictionsAndTruncations) {
       [&](auto done) { writer->Truncate(data.size(), /*grow_only=*/true, {}, std::move(done)); }));
   Migrate();
   ExpectContents(reader, data);
+}
+
+TEST_F(MigratedWriteTest, AppendAfterATruncatingOpenOfAReopenedBaseStartsAtZero) {
+  StartCluster();
+  PutFile("migrated");
+  Migrate();
+  PutFile("reopened");
+  User& user = AddUser();
+  const OpenRequest request{.path = {.path = "file"}, .is_writable = true, .truncate = true};
+  const File file = user.files.emplace_back(
+      Wait<File>([&](auto done) { user.core.Open(request, 0, {}, std::move(done)); }).value());
+  EXPECT_OK(Wait<uint64_t>(
+      [&](auto done) { file->Append(std::string_view("new"), {.timeout = 10s}, std::move(done)); }));
+  ExpectContents(file, "new");
 }
 
 // OTHER361, expected to fail.
@@ -255,6 +271,31 @@ class LostGroupTest : public MigratedFileFixture {
     RunFor(10s);
   }
 
+  // Returns the host of a present member of the group of the unit at `offset`.
+  StorageHost& GetMemberHost(uint64_t offset, size_t member_index) {
+    const ClusterMap map = cluster_->GetStatus().value().map;
+    const DiskId disk = map.groups[groups_.at(offset).value].members.at(member_index).disk;
+    return cluster_->storage_hosts()[map.disks[disk.value].server.value];
+  }
+
+  // Leaves a former member of the group at offset 0 with the present data, while `update` replaces that. Both
+  // present members then lose their flash drives, and the former one returns.
+  void LoseGroupExceptForOldCopy(const std::function<void()>& update) {
+    StorageHost& former_host = GetMemberHost(0, 1);
+    former_host.Kill();
+    RunFor(30s);
+    update();
+    const std::array hosts{&GetMemberHost(0, 0), &GetMemberHost(0, 1)};
+    for (StorageHost* host : hosts) {
+      host->CutPower();
+      host->disks().back().Wipe();
+      host->Start();
+    }
+    RunFor(3s);
+    former_host.Start();
+    AcceptLoss();
+  }
+
   void AppendAndTruncate() {
     const File writer = Open(AddUser());
     ASSERT_OK(Write(writer, data_.size(), "removed"));
@@ -325,6 +366,103 @@ TEST_F(LostGroupTest, LostWriteGivesAnErrorAndNeverTheBytesOfTheBase) {
   }
   EXPECT_ERROR(Read(reader, 4 * kMiB, 4), ErrorCode::kCorrupt);
   EXPECT_EQ(Read(reader, 4 * kMiB + 4, 3).value(), "new");
+}
+
+TEST_F(LostGroupTest, AcceptedLossOfOneMemberKeepsReopenedBaseIfEveryWriteIsOnline) {
+  Migrate();
+  const File writer = Open(AddUser());
+  const auto write = [&](uint64_t offset, const std::string& data) {
+    ASSERT_OK(Write(writer, offset, data));
+    data_.replace(offset, data.size(), data);
+  };
+  write(10, "before");
+  StorageHost& survivor = GetMemberHost(0, 0);
+  StorageHost& destroyed = GetMemberHost(0, 1);
+  dropped_type_ = ListObjectsRequest::kType;  // The replacement gets only the new write.
+  survivor.Kill();
+  RunFor(3s);
+  write(100, "during");
+  destroyed.CutPower();
+  destroyed.disks().back().Wipe();
+  destroyed.Start();
+  RunFor(3s);
+  survivor.Start();
+  dropped_type_.reset();
+  AcceptLoss();
+  ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+}
+
+TEST_F(LostGroupTest, OldCopyDoesNotHideARetiredBase) {
+  const File stale_reader = Open(AddUser(), /*is_writable=*/false);
+  LoseGroupExceptForOldCopy([&] {
+    data_ = MakeData(data_.size(), 2);
+    PutFile(data_);
+    Migrate();
+  });
+  ExpectContents(stale_reader, data_);
+  ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+  PutFile("later");
+  data_.replace(0, 5, "later");
+  ExpectContents(stale_reader, data_);
+  Migrate();
+  EXPECT_EQ(CountReplicatedBytes(), 0);
+  ExpectContents(stale_reader, data_);
+}
+
+TEST_F(LostGroupTest, OldCopyNeitherLengthensNorTruncatesARetiredBase) {
+  const auto replace_file = [&](uint64_t size) {
+    const File writer = Open(AddUser());
+    Truncate(writer, 0);
+    data_ = MakeData(size, size);
+    ASSERT_OK(Write(writer, 0, data_));
+    Close(writer);
+  };
+  for (const auto& [old_size, new_size] : {std::pair(kMiB, 100 * kKiB), std::pair(kKiB, kMiB)}) {
+    replace_file(old_size);
+    LoseGroupExceptForOldCopy([&, size = new_size] {
+      replace_file(size);
+      Migrate();
+    });
+    const File reader = Open(AddUser(), /*is_writable=*/false);
+    ExpectContents(reader, data_);
+    Migrate();
+    ExpectContents(reader, data_);
+    ASSERT_OK(cluster_->WaitUntilSettled());
+  }
+}
+
+TEST_F(LostGroupTest, OldCopyOfAReopenedBaseGivesAnErrorAndDoesNotMigrate) {
+  LoseGroupExceptForOldCopy([&] {
+    PutFile(MakeData(data_.size(), 2));
+    Migrate();
+    PutFile("lost");
+  });
+  const File reader = Open(AddUser(), /*is_writable=*/false);
+  EXPECT_ERROR(Read(reader, 100, 4), ErrorCode::kCorrupt);
+  const Capability capability = ListSegments("file").value().capability;
+  for (uint64_t command_id = 1; command_id < 4; ++command_id) {
+    std::ignore = cluster_->CallServer(cluster_->storage_hosts()[0].GetAddress(),
+                                       MigrateSegmentRequest{{capability.file, 0}, command_id, capability});
+    RunFor(2s);
+  }
+  EXPECT_ERROR(Read(reader, 100, 4), ErrorCode::kCorrupt);
+}
+
+TEST_F(LostGroupTest, BaseWhoseEvictionNeverEndsKeepsTheRetiredUnitsOfItsPredecessor) {
+  Migrate();
+  const File writer = Open(AddUser());
+  ASSERT_OK(Write(writer, data_.size(), "appended"));
+  Close(writer);
+  dropped_type_ = EvictExtentsRequest::kType;
+  const Capability capability = ListSegments("file").value().capability;
+  std::ignore = cluster_->CallServer(cluster_->storage_hosts()[0].GetAddress(),
+                                     MigrateSegmentRequest{{capability.file, 1}, 1, capability});
+  RunFor(5s);
+  DestroyGroup(2 * kMiB);
+  AcceptLoss();
+  const Result<std::string> contents = Read(Open(AddUser(), /*is_writable=*/false), 0, 6 * kMiB, 10s);
+  ASSERT_OK(contents);
+  EXPECT_TRUE(*contents == data_.substr(0, 6 * kMiB));
 }
 
 TEST_F(LostGroupTest, BaseMigratesAgainOnceItsDoubtfulDataIsOverwritten) {
