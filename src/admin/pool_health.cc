@@ -5,6 +5,7 @@
 
 #include "admin/drives.h"
 #include "common/parse.h"
+#include "erasure/set_placement.h"
 #include "protocol/pools.h"
 
 namespace fairfs {
@@ -80,6 +81,16 @@ std::vector<std::string> ListPoolWarnings(const ClusterMap& map) {
     std::set<std::string_view> domains;
     for (const DiskInfo& disk : map.disks) {
       if (disk.pool == pool && disk.IsPlaceable()) domains.insert(disk.failure_domain);
+    }
+    // ListPlacementProblems covers the tables that are used, and a default code adapts by itself.
+    const PoolInfo* info = map.FindPool(pool);
+    const CodeSetTable* table =
+        info != nullptr && info->code_table ? map.FindCodeTable(*info->code_table) : nullptr;
+    if (table != nullptr && !table->is_used && !table->is_default &&
+        CountActiveDomains(map, {&pool, 1}) < table->code.GetWidth()) {
+      warnings.push_back(
+          fmt::format("pool {} has too few failure domains for its code {}, so no data migrates to it",
+                      GetPoolName(map, pool), FormatErasureCode(table->code)));
     }
     if (pools.size() == 1 || domains.size() >= 2) continue;
     warnings.push_back(fmt::format(

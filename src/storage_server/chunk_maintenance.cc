@@ -18,11 +18,12 @@ ChunkId GetSuccessor(ChunkId id) {
 }  // namespace
 
 ChunkMaintenance::ChunkMaintenance(DiskContext& disk, LeaderClient& leader, Duration scrub_period,
-                                   BackgroundRunner run_in_background)
+                                   uint32_t min_cell_size, BackgroundRunner run_in_background)
     : disk_(disk),
       scrub_period_(scrub_period),
       run_in_background_(std::move(run_in_background)),
-      peers_(disk, leader) {
+      peers_(disk, leader),
+      repairer_(peers_, run_in_background_, min_cell_size) {
   disk_.executor.SchedulePeriodically(kUpdateInterval, [this] {
     if (is_stopped_) return;
     repairer_.Update();

@@ -9,7 +9,7 @@ namespace fairfs {
 class ChunkMaintenance {
  public:
   // The references must outlive this object, and this object the run of the executor.
-  ChunkMaintenance(DiskContext& disk, LeaderClient& leader, Duration scrub_period,
+  ChunkMaintenance(DiskContext& disk, LeaderClient& leader, Duration scrub_period, uint32_t min_cell_size,
                    BackgroundRunner run_in_background);
 
   // Starts no further work, because the disk has gone offline.
@@ -30,7 +30,7 @@ class ChunkMaintenance {
   const Duration scrub_period_;
   const BackgroundRunner run_in_background_;
   ChunkPeers peers_;
-  MemberRepairer repairer_{peers_, run_in_background_};
+  MemberRepairer repairer_;
   ChunkCollector collector_{peers_, repairer_};
   std::vector<StoredMember> stored_members_;
   uint64_t counted_version_ = 0;

@@ -12,10 +12,18 @@ bool IsCovering(const CodeSet& set, ErasureCode code, uint8_t index, uint8_t own
   return index == own_index ? member.is_incomplete : IsWitness(code, index);
 }
 
+// Cells fill the data members in order, and a parity chunk is as long as the first data chunk. So a chunk
+// that ends within its first cell proves that the later data members have none.
+bool RulesOutChunk(const ChunkSummary& listed, ErasureCode code, uint8_t own_index, uint32_t min_cell_size) {
+  const uint8_t index = listed.id.member_index;
+  return !IsWitness(code, own_index) && (IsWitness(code, index) || index < own_index) && listed.IsWhole() &&
+         listed.length < min_cell_size;
+}
+
 }  // namespace
 
 Coroutine AuditMember(ChunkPeers& peers, MemberId member, CodeSet set, std::set<BaseId> damaged_bases,
-                      Callback<MemberAudit> done) {
+                      uint32_t min_cell_size, Callback<MemberAudit> done) {
   const ErasureCode code = peers.disk().map.FindCodeTable(member.set.table)->code;
   const auto is_intact = [&](BaseId base) {
     const std::optional<ChunkSummary> own =
@@ -40,7 +48,8 @@ Coroutine AuditMember(ChunkPeers& peers, MemberId member, CodeSet set, std::set<
       is_listed &= chunks.has_value();
       if (!chunks) continue;
       for (const ChunkSummary& chunk : *chunks) {
-        if (listed_bases.insert(chunk.id.base).second && !is_intact(chunk.id.base))
+        if (listed_bases.insert(chunk.id.base).second && !is_intact(chunk.id.base) &&
+            !RulesOutChunk(chunk, code, member.index, min_cell_size))
           candidates.try_emplace(chunk.id.base, MissingChunk{holder, chunk});
       }
     }

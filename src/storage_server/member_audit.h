@@ -23,8 +23,9 @@ struct MemberAudit {
   bool are_all_listed = false;
 };
 
-// `set` is the current membership. The local chunks of `damaged_bases` count as missing.
+// `set` is the current membership. The local chunks of `damaged_bases` count as missing. No base has
+// cells below `min_cell_size`.
 Coroutine AuditMember(ChunkPeers& peers, MemberId member, CodeSet set, std::set<BaseId> damaged_bases,
-                      Callback<MemberAudit> done);
+                      uint32_t min_cell_size, Callback<MemberAudit> done);
 
 }  // namespace fairfs

@@ -166,8 +166,9 @@ void MemberRepairer::StartSteps() {
 
 Coroutine MemberRepairer::RunAudit(MemberId id, std::shared_ptr<Pass> pass) {
   ++pass->running_count;
-  Result<MemberAudit> audit = co_await AwaitCallback<MemberAudit>(
-      [&](auto resume) { AuditMember(peers_, id, pass->set, pass->damaged_bases, std::move(resume)); });
+  Result<MemberAudit> audit = co_await AwaitCallback<MemberAudit>([&](auto resume) {
+    AuditMember(peers_, id, pass->set, pass->damaged_bases, min_cell_size_, std::move(resume));
+  });
   if (!audit) pass->failure = audit.error();
   pass->audit = std::move(audit).value_or(MemberAudit());
   if (!pass->audit->is_conclusive && !pass->failure)

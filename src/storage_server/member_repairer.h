@@ -9,9 +9,9 @@ namespace fairfs {
 // rebuilds what it lacks. The sets that lack the most members go first.
 class MemberRepairer {
  public:
-  // The references must outlive this object.
-  MemberRepairer(ChunkPeers& peers, const BackgroundRunner& run_in_background)
-      : peers_(peers), run_in_background_(run_in_background) {}
+  // The references must outlive this object. See AuditMember for `min_cell_size`.
+  MemberRepairer(ChunkPeers& peers, const BackgroundRunner& run_in_background, uint32_t min_cell_size)
+      : peers_(peers), run_in_background_(run_in_background), min_cell_size_(min_cell_size) {}
 
   // Follows the map, and starts the work that is due. Called several times a second.
   void Update();
@@ -68,6 +68,7 @@ class MemberRepairer {
 
   ChunkPeers& peers_;
   const BackgroundRunner& run_in_background_;
+  const uint32_t min_cell_size_;
   std::map<MemberId, Member> members_;
   std::map<CodeTableId, uint64_t> table_versions_;  // That `members_` reflects.
   bool has_read_map_ = false;

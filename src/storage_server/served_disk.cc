@@ -16,6 +16,7 @@ ServedDisk::ServedDisk(Executor& executor, Transport& transport, LeaderClient& l
       map_(map),
       disk_(std::move(disk)),
       scrub_period_(options.scrub_period),
+      min_cell_size_(options.min_cell_size),
       run_in_background_(options.run_in_background),
       on_slowdown_(std::move(on_slowdown)),
       start_time_(executor.GetTime()),
@@ -139,8 +140,9 @@ void ServedDisk::HandleMapChange() {
   queue_.SetPool(info->pool);
   replicas_->context().flash_shares.SetCallbacks([this](JobId job) { return queue_.GetJobWeight(job); },
                                                  [this] { executor_.Post([this] { on_slowdown_(); }); });
-  chunk_maintenance_ = std::make_unique<ChunkMaintenance>(
-      replicas_->context(), leader_, scrub_period_, std::bind_front(&ServedDisk::RunInBackground, this));
+  chunk_maintenance_ =
+      std::make_unique<ChunkMaintenance>(replicas_->context(), leader_, scrub_period_, min_cell_size_,
+                                         std::bind_front(&ServedDisk::RunInBackground, this));
   maintenance_ =
       std::make_unique<DiskMaintenance>(*replicas_, leader_, *engine_, *chunk_maintenance_, scrub_period_);
   if (store_->HasLostRecords()) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "common/cluster_config.h"
+#include "erasure/base_planner.h"
 #include "protocol/leader_client.h"
 #include "replication/group_inventory.h"
 #include "replication/replica_set.h"
@@ -35,6 +36,7 @@ struct DiskOptions {
   SchedulerOptions scheduler;
   DiskEngineOptions engine;
   Duration scrub_period = kDefaultScrubPeriodDays * 24h;
+  uint32_t min_cell_size = BaseGeometry().min_cell_size;  // No base of the file system has smaller cells.
   BackgroundRunner run_in_background = [](Task work, Task done) {
     work();
     done();
@@ -103,6 +105,7 @@ class ServedDisk {
   const ClusterMap& map_;
   const ShardDisk disk_;
   const Duration scrub_period_;
+  const uint32_t min_cell_size_;
   const BackgroundRunner run_in_background_;
   Task on_slowdown_;
   const TimePoint start_time_;

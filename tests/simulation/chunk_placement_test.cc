@@ -22,7 +22,7 @@ class ChunkPlacementTest : public testing::Test {
     spdlog::cfg::load_env_levels();
     files_.reset();
     read_delays_.clear();
-    is_redundancy_reduced_ = false;
+    is_redundancy_reduced_ = is_rack_changed_ = false;
     cluster_.emplace(seed, ClusterOptions{.storage_host_count = static_cast<uint32_t>(racks.size()),
                                           .metadata_host_count = 1,
                                           .client_host_count = 0,
@@ -75,7 +75,7 @@ class ChunkPlacementTest : public testing::Test {
   }
 
   void ChangeRack(size_t index, const std::string& rack) {
-    is_redundancy_reduced_ = true;
+    is_redundancy_reduced_ = is_rack_changed_ = true;
     GetHost(index).SetFailureDomain(rack);
     RestartHost(index);
   }
@@ -111,9 +111,23 @@ class ChunkPlacementTest : public testing::Test {
     return std::nullopt;
   }
 
+  // Fails as soon as a move or a repair is aimed at a rack that holds another member.
+  Result<void> CheckMembersAreApart() {
+    const ClusterMap map = GetStatus().map;
+    for (const CodeSetTable& table : map.code_tables) {
+      for (size_t index = 0; table.is_used && index < table.sets.size(); ++index) {
+        if (GetMaxMembersPerDomain(map, table.sets[index], HolderFilter::kCurrentAndUp) > 1)
+          return MakeError(ErrorCode::kCorrupt, "code set {}.{} has two members in one rack", table.id,
+                           index);
+      }
+    }
+    return {};
+  }
+
   // Only a failure or a changed rack may expose a stripe, and the status must then have a problem.
   Result<void> RunCheckedStep() {
     const bool was_reported = !ListProblems().empty();
+    if (!is_rack_changed_) FAIRFS_RETURN_IF_ERROR(CheckMembersAreApart());
     const std::optional<std::string> exposure = FindExposedStripe();
     if (exposure && !is_redundancy_reduced_)
       return MakeError(ErrorCode::kCorrupt, "without any failure, {}", *exposure);
@@ -150,7 +164,7 @@ class ChunkPlacementTest : public testing::Test {
       return !health.has_pending_moves && health.incomplete_member_count == 0 && ListProblems().empty();
     }));
     FAIRFS_RETURN_IF_ERROR(RunCheckedStep());
-    is_redundancy_reduced_ = false;
+    is_redundancy_reduced_ = is_rack_changed_ = false;
     return files_->CheckComplete();
   }
 
@@ -160,6 +174,7 @@ class ChunkPlacementTest : public testing::Test {
   std::optional<EncodedFiles> files_;
   std::map<std::string, Duration> read_delays_;  // By host: they stretch its moves and repairs.
   bool is_redundancy_reduced_ = false;
+  bool is_rack_changed_ = false;
 };
 
 TEST_F(ChunkPlacementTest, RebalancingKeepsOutOfTheRackThatAnotherMemberIsLeaving) {

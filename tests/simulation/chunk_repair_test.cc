@@ -194,6 +194,20 @@ TEST_F(ChunkRepairTest, ShortRestartMovesNoMemberAndCopiesNothing) {
   EXPECT_EQ(repair_read_count_, 0);
 }
 
+TEST_F(ChunkRepairTest, AuditsAfterARestartReadNoDescriptionOfASmallBase) {
+  StartCluster(7, /*seed=*/1, {}, /*file_count=*/0);
+  for (int count = 0; count < 10; ++count) ASSERT_OK(files_->WriteFile(kKiB));
+  size_t inspection_count = 0;
+  on_call_ = [&](const InterceptedCall& call) {
+    inspection_count += call.request.type == InspectChunkRequest::kType;
+  };
+  for (StorageHost& host : cluster_->storage_hosts()) host.Kill();
+  for (StorageHost& host : cluster_->storage_hosts()) host.Start();
+  EXPECT_OK(WaitForRepair());
+  EXPECT_EQ(inspection_count, 0);
+  on_call_ = nullptr;
+}
+
 TEST_F(ChunkRepairTest, WipedDisksAreRebuiltAtOnceAndRemovedOnlyThen) {
   StartCluster(7);
   const DiskId disk = GetDisk(GetFirstChunk());

@@ -69,6 +69,7 @@ void StorageHost::StartComponents() {
   options.address = GetAddress();
   options.metadata_addresses = context().metadata_addresses;
   options.disk.store = store_options_;
+  options.disk.min_cell_size = kCellAlignment;
   if (std::optional<MigrationOptions> migration = context().migration) {
     options.paces_writes = migration->config.is_automatic;
     migration->server = id_;
