@@ -272,6 +272,32 @@ TEST_F(MoveTest, OverwritesOfAnImmovableGroupMoveAnotherOffTheFullDisk) {
   EXPECT_TRUE(Read(*other_file, 0, other_data.size()) == other_data);
 }
 
+class SpareServerTest : public MoveTest {
+ protected:
+  SpareServerTest() { disk_sizes = {64 * kMiB, 256 * kMiB, 256 * kMiB}; }
+};
+
+TEST_F(SpareServerTest, OverwriteWaitsForTheDiskThatHasSpace) {
+  isolated_hosts = {"storage2"};
+  executor.RunFor(10s);
+  std::string data = GenerateBytes(16 * kMiB);
+  const auto file = Create("file", {});
+  ASSERT_OK(Write(*file, 0, data));
+  FillSmallServers();
+  // Each overwrite splits an extent, and the index entries use up the disk's reserve.
+  for (uint64_t offset = 0; !isolated_hosts.empty(); offset += 512) {
+    ASSERT_LT(offset, data.size());
+    const auto written = std::make_shared<std::optional<Result<void>>>();
+    file->Write(offset, std::string_view("new"), {kNoTimeout},
+                [written](Result<void> result) { *written = std::move(result); });
+    if (!executor.RunUntil([&] { return written->has_value(); }, 60s)) isolated_hosts.clear();
+    ASSERT_TRUE(executor.RunUntil([&] { return written->has_value(); }, 60s));
+    ASSERT_OK(**written);
+    data.replace(offset, 3, "new");
+  }
+  EXPECT_TRUE(Read(*file, 0, data.size()) == data);
+}
+
 class RepeatedMoveTest : public MoveTest {
  protected:
   RepeatedMoveTest() { disk_sizes = {128 * kMiB, 128 * kMiB, 256 * kMiB, 256 * kMiB}; }

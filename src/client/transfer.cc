@@ -148,6 +148,11 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
           if (code == ErrorCode::kStaleGeneration) return RetryPiece(piece);
           if (code == ErrorCode::kCapabilityExpired && !MayUseHandle()) return RetryPiece(piece);
           auto resume = [this, self, piece](Result<void> result) {
+            if (!result && result.error().code == ErrorCode::kWouldBlock) {
+              Piece waiting_piece = piece;
+              waiting_piece.refusal_count = 0;
+              return RetryPiece(waiting_piece);
+            }
             if (result || ClassifyError(result.error().code) != ErrorClass::kPermanent)
               return RetryPiece(piece);
             FailPiece(piece, std::move(result.error()));

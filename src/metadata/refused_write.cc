@@ -10,21 +10,36 @@ constexpr uint64_t kAmpleFreeBytes = 2 * kMaxStripeUnit;
 // More than a copy must leave free; see RepairPlacement.
 constexpr uint64_t kCapacityPerHeadroomByte = 20;
 
-// Whether `full_disks` are flash drives, and `group` fits on hard disks that are up or may return.
-bool MayDemoteGroup(const ClusterState& cluster, const GroupInfo& group, std::span<const DiskId> full_disks) {
+// Whether `group` is leaving a disk, or its primary has just refused an overwrite and so asked for that.
+bool IsMoveRequested(const ClusterState& cluster, const GroupInfo& group) {
+  const DiskReport* report =
+      cluster.monitor().FindReport(cluster.map().disks[group.members.front().disk.value]);
+  return std::ranges::any_of(group.members, &GroupMember::is_leaving) ||
+         (report != nullptr && std::ranges::count(report->full_members, group.id, &FullMember::group) != 0);
+}
+
+// Whether `group` fits on other disks than `full_disks`, which are up or may return. See GroupMovePlanner.
+bool MayMoveGroup(const ClusterState& cluster, const GroupInfo& group, std::span<const DiskId> full_disks) {
+  if (group.is_pinned && group.allowed_servers.empty()) return false;
   const ClusterMap& map = cluster.map();
-  const PoolId pool = GetCapacityPool(map);
-  const auto is_flash = [&](DiskId disk) { return IsFlashPool(map, map.disks[disk.value].pool); };
-  if (IsFlashPool(map, pool) || !std::ranges::all_of(full_disks, is_flash)) return false;
-  const uint64_t group_bytes =
-      cluster.monitor().GetStoredGroup(map.disks[group.members.front().disk.value], group.id).byte_count;
-  std::set<std::string_view> domains;
-  for (const DiskInfo& disk : map.disks) {
-    if (disk.pool == pool && disk.mode == DiskMode::kActive && group.IsServerAllowed(disk.server) &&
-        cluster.monitor().GetFreeBytes(disk) >= group_bytes + disk.capacity_bytes / kCapacityPerHeadroomByte)
-      domains.insert(disk.failure_domain);
-  }
-  return domains.size() >= 2;
+  const DiskMonitor& monitor = cluster.monitor();
+  const DiskInfo& primary = map.disks[group.members.front().disk.value];
+  const uint64_t group_bytes = monitor.GetStoredGroup(primary, group.id).byte_count;
+  const auto has_two_domains = [&](PoolId pool) {
+    std::set<std::string_view> domains;
+    for (const DiskInfo& disk : map.disks) {
+      if (disk.pool != pool || disk.mode != DiskMode::kActive || !group.IsServerAllowed(disk.server))
+        continue;
+      if (group.FindMember(disk.id) != nullptr
+              ? std::ranges::count(full_disks, disk.id) == 0
+              : monitor.GetFreeBytes(disk) >= group_bytes + disk.capacity_bytes / kCapacityPerHeadroomByte)
+        domains.insert(disk.failure_domain);
+    }
+    return domains.size() >= 2;
+  };
+  const PoolId capacity_pool = GetCapacityPool(map);
+  return has_two_domains(group.pool) ||
+         (IsFlashPool(map, group.pool) && !IsFlashPool(map, capacity_pool) && has_two_domains(capacity_pool));
 }
 
 }  // namespace
@@ -42,8 +57,11 @@ Result<void> ResolveRefusedWrite(Operation& operation, const Inode& inode, const
     demand.AddDisk(cluster, cluster.map().disks[member.disk.value]);
   // The space is only promised to other writes, or the report is out of date.
   if (demand.disks.empty()) return {};
-  if (MayDemoteGroup(cluster, group, demand.disks))
-    return MakeError(ErrorCode::kUnavailable, "group {} must leave its full flash drive first", group.id);
+  if (MayMoveGroup(cluster, group, demand.disks)) {
+    if (IsMoveRequested(cluster, group))
+      return MakeError(ErrorCode::kWouldBlock, "group {} must leave a full disk first", group.id);
+    if (!request.is_persistent) return {};  // The refusal may be old, and the next one asks for the move.
+  }
   const DiskId full_disk = demand.disks.front();
   if (!cluster.ComputeDesiredPlacement(operation.job, inode.policy, inode.pools, inode.GetId()))
     demand.AddAllowedDisks(cluster, inode);

@@ -6,7 +6,8 @@
 namespace fairfs {
 
 // Succeeds if the client should repeat the write, perhaps after a move that this has started. Fails with
-// kUnavailable if it should wait, and with kNoSpace and a SpaceDemand if only a deletion can help.
+// kWouldBlock if it should keep repeating the write, whose refusals make the whole group move, and with
+// kNoSpace and a SpaceDemand if only a deletion can help.
 Result<void> ResolveRefusedWrite(Operation& operation, const Inode& inode, const SegmentLayout& layout,
                                  const MoveSegmentRequest& request);
 

@@ -230,7 +230,7 @@ struct GetSegmentsRequest {
 
 // Sent after a storage server has refused a write at `offset` with kNoSpace. Moves the segment's unwritten
 // units off full disks, and returns its layout, with which the client tries again. Returns kNoSpace if the
-// unit cannot move. Needs a writable handle.
+// unit cannot move, and kWouldBlock while its whole group is expected to. Needs a writable handle.
 struct MoveSegmentRequest {
   static constexpr size_t kRequiredFieldCount = 5;
   FAIRFS_METADATA_REQUEST(580, FileView, false, kOpenFile);
