@@ -269,10 +269,11 @@ TEST_F(BaseReadTest, ThirdLossGivesAnErrorAndNoWrongBytes) {
 TEST_F(BaseReadTest, ReadWaitsInEachOutageOfTooManyMembers) {
   StartWithMigratedFile(/*seed=*/1, {3, 2});
   const File reader = Open(AddUser(), /*is_writable=*/false);
+  const std::vector<StorageHost*> hosts = FindMemberHosts(3);
   for (const Duration outage : {6s, 6s, 60s}) {
-    for (size_t index = 0; index < 3; ++index) cluster_->storage_hosts()[index].SetPaused(true);
+    for (StorageHost* host : hosts) host->SetPaused(true);
     EXPECT_ERROR(Read(reader, 0, kFileSize, outage), ErrorCode::kDeadlineExceeded);
-    for (size_t index = 0; index < 3; ++index) cluster_->storage_hosts()[index].SetPaused(false);
+    for (StorageHost* host : hosts) host->SetPaused(false);
     RunFor(35s);
   }
   ExpectContents(reader, data_);
