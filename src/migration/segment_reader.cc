@@ -157,6 +157,7 @@ Coroutine SegmentReader::CallPrimary(GroupId group, Request request, Callback<ty
 Coroutine SegmentReader::ListHiddenRanges(GroupId group, RangeSnapshot& snapshot, Callback<void> done) {
   const std::vector<BaseRecord>& bases = stripes_.layout().bases.bases;
   std::vector<ByteRange> base_ranges;
+  base_ranges.reserve(bases.size());
   for (const BaseRecord& base : bases) base_ranges.push_back(base.range);
   base_ranges = ClipRanges(base_ranges, snapshot.range);
   if (base_ranges.empty()) co_return done({});
