@@ -10,7 +10,9 @@ every refusal as final, made the size unbounded and answered the open. Reading t
 - A new leader refuses while a writer may be unknown.
 - A probe that failed after a file's last close set the unbounded size under the next open.
 
-**Fix.** The leader marks a refusal as transient, unless the storage servers have been silent for longer than a lease. An open
+A loop of the test's steps under stalls showed a fifth: after a stall of 0.9 s the leader took itself for isolated, and ended the epochs of all mounts that share a file with a writer.
+
+**Fix.** An isolated leader ends only the epochs whose leases `GetLeaseLimit` has not bounded already. It marks a refusal as transient, unless the storage servers have been silent for longer than a lease. An open
 waits for the registration and repeats such a request, for up to 5 s. The last close discards the results of running probes.
 
 **Tests.** `StallTest` in `tests/mount_model`, and `mount/leader_stall_gives_unbounded_size`. The probe's race has no test.

@@ -352,7 +352,11 @@ bool FileLeaseTable::WatchWriters(FileId id) {
   for (const auto& [holder, lease] : file[LeaseKind::kContents]) {
     if (file.writer_count <= writers_.CountHandles(id, holder->client)) continue;
     holder->sharing_time = executor_.GetTime();
-    if (storage_contact_.IsIsolated()) holders_.EndEpoch(*holder);
+    // GetLeaseLimit ends any other lease in time, and lets it outlast a stall.
+    if (storage_contact_.IsIsolated() &&
+        holder->lease_end_time > storage_contact_.GetContactTime() + kUnannouncedWriteDelay) {
+      holders_.EndEpoch(*holder);
+    }
   }
   if (MayHaveAbandonedWrites(file.writer_loss_time) || writers_.GetRoundAge(id) > kWatchInterval) {
     NotifyOthers(id, LeaseKind::kContents);
