@@ -17,6 +17,9 @@ write-backs were unconditional.
 Comparing bytes alone was rejected, because it misses a write of the original value, such as zeros. It remains for a page without a usable limit.
 Failing every late write-back was rejected, because each election would discard stores that nobody has overwritten.
 
+The first version gave up after 16 immediate refusals under the lease, and so discarded a store in the model with duplicated messages. A server also refuses a range that is only busy.
+Under the lease, the mount now repeats with a backoff.
+
 **Tests.** `WriteBackTest` in `tests/mount_model`, whose model kernel now uses `PageWriteBack`. `mount/slow_write_back_overwrites_acknowledged_write` and
 `mount/late_write_back_overwrites_acknowledged_write`.
 

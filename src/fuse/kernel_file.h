@@ -20,6 +20,7 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   KernelFile(KernelFileContext& context, const FileAttributes& attributes, const ReportedSize& reported);
 
   const std::vector<std::shared_ptr<MountHandle>>& handles() const { return handles_; }
+  Executor& executor() const { return context_.executor; }
   size_t CountWritableHandles() const;
   // Returns a handle through which the file may have a writable mapping, or null.
   std::shared_ptr<MountHandle> FindMappableHandle() const;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include "common/backoff.h"
 #include "common/concurrent_loop.h"
 
 namespace fairfs {
@@ -13,7 +14,6 @@ constexpr size_t kMaxRunsPerPage = 4;
 constexpr uint64_t kMaxAtomicStoreSize = 16;
 // A storage server also refuses a write-back if it has just defragmented the range.
 constexpr uint32_t kMaxJoinedAttemptCount = 3;
-constexpr uint32_t kMaxLeasedAttemptCount = 16;
 // One request can have more changed runs than a FileHandle accepts in one call.
 constexpr size_t kMaxBatchExtentCount = 1 << 16;
 // Each attempt of a late page follows a truncation, a move or a migration of its stripe unit.
@@ -56,8 +56,7 @@ WriteCondition PageWriteBack::MakeCondition() const {
 
 // The storage servers refuse a write that arrives after the lease has ended and another client has written.
 void PageWriteBack::SendUnderLease(uint32_t attempt_number, size_t first_index) {
-  if (HasChanges() && (!is_lease_held_() || attempt_number > kMaxLeasedAttemptCount))
-    return SendWithoutLease();
+  if (HasChanges() && !is_lease_held_()) return SendWithoutLease();
   const size_t page_size = getpagesize();
   const bool is_joined =
       first_index == 0 && attempt_number <= kMaxJoinedAttemptCount && are_pages_current_ &&
@@ -66,15 +65,20 @@ void PageWriteBack::SendUnderLease(uint32_t attempt_number, size_t first_index) 
   const size_t count = std::min(changes_.size() - first_index, is_joined ? SIZE_MAX : kMaxBatchExtentCount);
   WriteCondition condition = MakeCondition();
   condition.is_cache_current = is_joined ? are_pages_current_ : is_lease_held_;
-  handle_->WriteBack(JoinExtents(std::span(changes_).subspan(first_index, count), is_joined ? page_size : 0),
-                     std::move(condition), options_,
-                     [=, self = shared_from_this()](const Result<void>& written) {
-                       if (HasError(written, ErrorCode::kAlreadyExists))
-                         return self->SendUnderLease(attempt_number + 1, first_index);
-                       if (written && first_index + count < self->changes_.size())
-                         return self->SendUnderLease(attempt_number, first_index + count);
-                       std::exchange(self->done_, nullptr)(written);
-                     });
+  handle_->WriteBack(
+      JoinExtents(std::span(changes_).subspan(first_index, count), is_joined ? page_size : 0),
+      std::move(condition), options_, [=, self = shared_from_this()](const Result<void>& written) {
+        // The range may only be busy, as with the retry of an earlier write.
+        if (HasError(written, ErrorCode::kAlreadyExists)) {
+          Executor& executor = self->file_->executor();
+          executor.ScheduleAfter(ComputeBackoff(executor, attempt_number - 1, 250us),
+                                 [=] { self->SendUnderLease(attempt_number + 1, first_index); });
+          return;
+        }
+        if (written && first_index + count < self->changes_.size())
+          return self->SendUnderLease(attempt_number, first_index + count);
+        std::exchange(self->done_, nullptr)(written);
+      });
 }
 
 void PageWriteBack::SendWithoutLease() {
