@@ -41,6 +41,7 @@ struct DiskContext {
   // UncommittedCopier.
   std::map<GroupId, std::map<Epoch, uint64_t>> first_uncommitted_sequences;
   FlashShares flash_shares;
+  bool is_reopened = false;  // The disk has failed earlier in this process.
 
   Store& GetStore() const { return storage.GetStore(); }
   // Returns true if this disk's copy of `object` can replace the lost pieces that have `version`.

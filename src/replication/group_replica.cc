@@ -19,6 +19,7 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kBackfillRetryDelay = 200ms;
+constexpr Duration kVerificationRetryDelay = 2s;
 // For this long, writes wait for the activation. A refused write would send its payload again and again.
 constexpr Duration kActivationWaitTimeout = 500ms;
 // For CommittedVersionsRecord. An omitted epoch only makes its writes count as possibly uncommitted.
@@ -74,8 +75,8 @@ void GroupReplica::Start() {
   }
   group_->disk.storage.FenceGroup(group_->info.id, [this, self = shared_from_this()] {
     is_fenced_ = true;
-    if (!group_->IsSynced() &&
-        group_->disk.GetStore().ListObjects({group_->info.id}, /*max_count=*/1).empty()) {
+    has_old_copy_ = !group_->disk.GetStore().ListObjects({group_->info.id}, /*max_count=*/1).empty();
+    if (!group_->IsSynced() && !has_old_copy_) {
       group_->AppendRecord(kUrgentJob, EmptyJoinRecord{group_->info.id, group_->info.epoch}, Buffer(),
                            [](const Result<void>&) {});
     }
@@ -171,7 +172,7 @@ void GroupReplica::RecordCommittedVersions() {
 bool GroupReplica::IsBackfilled() const {
   if (group_->info.is_merging) return pipeline_ != nullptr;
   return !group_->IsSynced() && !needs_backfill_pass_ && backfill_barrier_ &&
-         committed_below_ >= *backfill_barrier_;
+         committed_below_ >= *backfill_barrier_ && !verification_cursor_;
 }
 
 Result<void> GroupReplica::CheckActive() const {
@@ -573,6 +574,10 @@ void GroupReplica::RunBackfillPass() {
                if (pass) {
                  needs_backfill_pass_ = pass->needs_another_pass || std::exchange(has_failed_pass_, false);
                  backfill_barrier_ = pass->commit_barrier;
+                 if (std::exchange(has_old_copy_, false) && WouldDisplaceCopy()) {
+                   verification_cursor_ = ObjectId{group_->info.id};
+                   VerifyOldCopy();
+                 }
                  return;
                }
                spdlog::warn("disk {}: backfill of group {} failed: {}", group_->disk.disk, group_->info.id,
@@ -580,6 +585,28 @@ void GroupReplica::RunBackfillPass() {
                has_failed_pass_ = true;
                group_->disk.executor.ScheduleAfter(kBackfillRetryDelay, [self] { self->RunBackfillPass(); });
              });
+}
+
+bool GroupReplica::WouldDisplaceCopy() const {
+  // Beside an unfinished replacement the group has one full copy, so only a disk that has failed delays the
+  // second.
+  return group_->info.CountSyncedMembers() > 1 ||
+         (group_->disk.is_reopened && group_->info.members.size() > 2);
+}
+
+// A backfill compares only versions, so it does not find blocks that have become unreadable.
+void GroupReplica::VerifyOldCopy() {
+  if (group_->is_retired) return;
+  VerifyCopy(group_, *verification_cursor_, [this, self = shared_from_this()](const Result<void>& verified) {
+    if (group_->is_retired) return;
+    if (verified) return verification_cursor_.reset();
+    spdlog::warn("disk {}: verification of group {} failed: {}", group_->disk.disk, group_->info.id,
+                 verified.error().message);
+    const auto damaged = group_->disk.damaged_objects.lower_bound({group_->info.id});
+    if (damaged != group_->disk.damaged_objects.end() && damaged->group == group_->info.id)
+      HandleDamagedObject(ObjectId(*damaged));
+    group_->disk.executor.ScheduleAfter(kVerificationRetryDelay, [self] { self->VerifyOldCopy(); });
+  });
 }
 
 }  // namespace fairfs

@@ -32,7 +32,8 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
 
   const std::shared_ptr<GroupContext>& context() const { return group_; }
   bool IsFenced() const { return is_fenced_; }
-  // True if this replica is not marked as synced but has caught up.
+  // True if this replica is not marked as synced but has caught up, and has verified an old copy that
+  // displaces another.
   bool IsBackfilled() const;
 
   // True if `target` predates a finished truncation or seal of its object.
@@ -97,6 +98,9 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   Coroutine EvictObject(EvictExtentsRecord record, Callback<uint64_t> done);
   void HandleDamagedObject(const ObjectId& object);
   void RunBackfillPass();
+  // True if the end of this backfill would make another member delete a copy that it has made or kept.
+  bool WouldDisplaceCopy() const;
+  void VerifyOldCopy();
 
   const std::shared_ptr<GroupContext> group_;
   LeaseTable& leases_;
@@ -119,6 +123,8 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   std::optional<uint64_t> backfill_barrier_;  // Present between the passes of a backfill and after the last.
   bool needs_backfill_pass_ = true;
   bool has_failed_pass_ = false;  // A failed pass may have dropped an object, like CatchUpResult reports.
+  bool has_old_copy_ = false;     // The disk had objects at the start of the epoch. Reset by the first pass.
+  std::optional<ObjectId> verification_cursor_;  // Present until VerifyOldCopy has succeeded.
 };
 
 }  // namespace fairfs

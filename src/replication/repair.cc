@@ -271,7 +271,54 @@ Coroutine RestoreObject(std::shared_ptr<GroupContext> group, DiskId source, Obje
   done({});
 }
 
+// Like VerifyCopy, for one object.
+Coroutine VerifyObject(std::shared_ptr<GroupContext> group, ObjectId object, Callback<void> done) {
+  int attempt = 1;
+  for (uint64_t offset = 0; offset < kMaxFileSize;) {
+    if (group->is_retired) co_return done(group->MakeRetiredError());
+    Result<void> repair_result;
+    const Result<ScrubReply> page = co_await AwaitCallback<ScrubReply>([&](auto resume) {
+      VerifyPage(group, kRepairJob, object, {offset, kMaxFileSize}, repair_result, std::move(resume));
+    });
+    if (!page) co_return done(ForwardError(page));
+    if (!repair_result && repair_result.error().code != ErrorCode::kCorrupt)
+      co_return done(std::move(repair_result));
+    // A repair is read back, because a failing disk may accept writes that it cannot read.
+    if (page->repaired_count == 0) {
+      offset = page->end;
+      attempt = 1;
+    } else if (++attempt > kMaxScrubAttemptCount) {
+      co_return done(MakeError(ErrorCode::kIoError,
+                               "the repaired blocks of file {} from offset {} on are unreadable", object.file,
+                               offset));
+    }
+    co_await YieldTo(group->disk.executor);
+  }
+  done({});
+}
+
 }  // namespace
+
+Coroutine VerifyCopy(std::shared_ptr<GroupContext> group, ObjectId& cursor, Callback<void> done) {
+  for (;;) {
+    const ListObjectsReply page = ListObjectPage(group->disk.GetStore(), {.first = cursor});
+    if (page.objects.empty()) co_return done({});
+    // Small objects are read together, so that the disk can sort and merge the reads.
+    for (std::span<const ObjectSummary> rest = page.objects; !rest.empty();) {
+      size_t count = 0;
+      for (uint64_t bytes = 0; count < std::min(rest.size(), kScrubConcurrency) && bytes < kMaxStripeUnit;)
+        bytes += rest[count++].data_bytes;
+      const auto verify_object = [&](size_t index, Callback<void> verified) {
+        VerifyObject(group, rest[index].object, std::move(verified));
+      };
+      Result<void> result = co_await AwaitCallback<void>(
+          [&](auto resume) { RunConcurrentLoop(count, count, verify_object, std::move(resume)); });
+      if (!result) co_return done(std::move(result));
+      cursor = GetSuccessor(rest[count - 1].object);
+      rest = rest.subspan(count);
+    }
+  }
+}
 
 Coroutine RepairRange(std::shared_ptr<GroupContext> group, ObjectId object, ByteRange range,
                       Callback<void> done) {

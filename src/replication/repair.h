@@ -17,6 +17,11 @@ Coroutine RepairRange(std::shared_ptr<GroupContext> group, ObjectId object, Byte
 Coroutine ScrubObject(std::shared_ptr<GroupContext> group, ObjectId object, uint64_t offset,
                       Callback<ScrubReply> done);
 
+// Reads this disk's copy of the group as kRepairJob, and repairs what is damaged. Succeeds once every block
+// that a peer has is readable on this disk. Advances `cursor`, which must outlive the call, so that a retry
+// skips the verified objects. Fails with kCorrupt if an index page is lost.
+Coroutine VerifyCopy(std::shared_ptr<GroupContext> group, ObjectId& cursor, Callback<void> done);
+
 // Answers `request`. For a backfill, it first tries to repair the damage that it finds.
 Coroutine FetchWithRepair(std::shared_ptr<GroupContext> group, FetchRequest request,
                           ReplyCallback<FetchRequest> done);

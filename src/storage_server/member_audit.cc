@@ -36,6 +36,7 @@ Coroutine AuditMember(ChunkPeers& peers, MemberId member, CodeSet set, std::set<
       candidates[base] = {peers.disk().disk, *own};
   }
   std::set<BaseId> listed_bases;
+  std::set<BaseId> duplicated_bases;
   bool are_all_listed = true;
   bool is_covered = false;
   // The disk's own member comes first, because its previous disks know the chunks' lengths.
@@ -48,6 +49,8 @@ Coroutine AuditMember(ChunkPeers& peers, MemberId member, CodeSet set, std::set<
       is_listed &= chunks.has_value();
       if (!chunks) continue;
       for (const ChunkSummary& chunk : *chunks) {
+        if (listed == member && holder != peers.disk().disk && is_intact(chunk.id.base))
+          duplicated_bases.insert(chunk.id.base);
         if (listed_bases.insert(chunk.id.base).second && !is_intact(chunk.id.base) &&
             !RulesOutChunk(chunk, code, member.index, min_cell_size))
           candidates.try_emplace(chunk.id.base, MissingChunk{holder, chunk});
@@ -72,6 +75,7 @@ Coroutine AuditMember(ChunkPeers& peers, MemberId member, CodeSet set, std::set<
   }
 
   MemberAudit audit{.is_conclusive = are_all_listed || is_covered, .are_all_listed = are_all_listed};
+  audit.duplicated_bases.assign(duplicated_bases.begin(), duplicated_bases.end());
   std::vector<BaseId> bases;
   bases.reserve(candidates.size());
   for (const auto& [base, candidate] : candidates) bases.push_back(base);

@@ -17,6 +17,9 @@ struct MissingChunk {
 struct MemberAudit {
   // In order of base. For an incomplete member, it may include bases that are too small to use the member.
   std::vector<MissingChunk> missing_chunks;
+  // The whole local chunks of an incomplete member that a previous disk has too, and deletes once the member
+  // is complete.
+  std::vector<BaseId> duplicated_bases;
   // Otherwise a disk that could not be listed, or the audit of a restore, may reveal further chunks.
   bool is_conclusive = false;
   // Otherwise the result relies on disks that may be old images without the leader's knowledge.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "erasure/set_health.h"
 
 namespace fairfs {
@@ -68,6 +70,7 @@ void MemberRepairer::FollowSet(CodeSetId id, const CodeSet& set) {
     const auto [entry, is_new] = members_.try_emplace(member_id);
     Member& member = entry->second;
     if (is_new) member.audit_time = now + kAuditInterval;
+    if (!set.members[index].is_incomplete) member.verified_bases.clear();
     if (!has_read_map_) {
       member.audit_time = now;
       member.has_started_audit = member.has_finished_audit = member.has_listed_all = false;
@@ -136,8 +139,7 @@ void MemberRepairer::StartSteps() {
       const Pass* pass = member.pass.get();
       const bool is_ready = pass == nullptr
                                 ? now >= member.audit_time && audit_pause_.expired()
-                                : pass->audit && pass->next_index < pass->audit->missing_chunks.size() &&
-                                      (now >= member.resume_time || !ShouldYield(pass->set));
+                                : pass->HasStep() && (now >= member.resume_time || !ShouldYield(pass->set));
       // Among equals an audit goes first, because it is short and may complete its member. The cluster's
       // health is unknown until the first ones have run.
       const auto get_priority = [&](const auto& other) {
@@ -150,7 +152,7 @@ void MemberRepairer::StartSteps() {
     auto& [id, member] = *next;
     ++step_count_;
     if (member.pass) {
-      RunRebuild(id, member.pass);
+      member.pass->HasMissingChunk() ? RunRebuild(id, member.pass) : RunVerification(id, member.pass);
       continue;
     }
     const CodeSet& set = *FindCodeSet(peers_.disk().map, id.set);
@@ -180,6 +182,10 @@ Coroutine MemberRepairer::RunAudit(MemberId id, std::shared_ptr<Pass> pass) {
   if (const auto entry = members_.find(id); entry != members_.end() && entry->second.pass == pass) {
     Member& member = entry->second;
     member.has_finished_audit = true;
+    // In descending order, because the steps take them from the end.
+    std::ranges::copy_if(pass->audit->duplicated_bases | std::views::reverse,
+                         std::back_inserter(pass->unverified_bases),
+                         [&](BaseId base) { return !member.verified_bases.contains(base); });
     member.has_listed_all |= pass->audit->are_all_listed;
     if (pass->progress.missing_count != 0 && ShouldYield(pass->set))
       member.resume_time = peers_.disk().executor.GetTime() + kFirstYieldTime;
@@ -220,11 +226,37 @@ Coroutine MemberRepairer::RunRebuild(MemberId id, std::shared_ptr<Pass> pass) {
     pass->result.lost_chunks.push_back({base, missing.witnessed.file});
   }
   if (!length && length.error().code != ErrorCode::kCorrupt) pass->failure = length.error();
-  if (const auto entry = members_.find(id); entry != members_.end() && length && ShouldYield(pass->set))
-    entry->second.resume_time =
-        executor.GetTime() + kYieldFactor * kMaxStepCount * (executor.GetTime() - start_time);
+  if (length) RecordIntactChunk(id, *pass, base, start_time);
   co_await YieldTo(executor);
   FinishStep(id, pass, *counter);
+}
+
+Coroutine MemberRepairer::RunVerification(MemberId id, std::shared_ptr<Pass> pass) {
+  const TimePoint start_time = peers_.disk().executor.GetTime();
+  const ChunkId chunk{id.set, pass->unverified_bases.back(), id.index};
+  pass->unverified_bases.pop_back();
+  ++pass->running_count;
+  const auto verified = co_await AwaitCallback<ChunkDescription>(
+      [&](auto resume) { peers_.GetLocalChunks().VerifyChunk(chunk, kRepairJob, std::move(resume)); });
+  if (verified) {
+    RecordIntactChunk(id, *pass, chunk.base, start_time);
+  } else if (verified.error().code != ErrorCode::kNotFound) {
+    // The member stays incomplete, and the next pass rebuilds the chunk.
+    spdlog::warn("disk {}: {}", peers_.disk().disk, verified.error().message);
+    pass->damaged_bases.insert(chunk.base);
+    pass->failure = verified.error();
+  }
+  co_await YieldTo(peers_.disk().executor);
+  FinishStep(id, pass, step_count_);
+}
+
+void MemberRepairer::RecordIntactChunk(MemberId id, const Pass& pass, BaseId base, TimePoint start_time) {
+  const auto entry = members_.find(id);
+  if (entry == members_.end()) return;
+  if (pass.set.members[id.index].is_incomplete) entry->second.verified_bases.insert(base);
+  const TimePoint now = peers_.disk().executor.GetTime();
+  if (ShouldYield(pass.set))
+    entry->second.resume_time = now + kYieldFactor * kMaxStepCount * (now - start_time);
 }
 
 void MemberRepairer::FinishStep(MemberId id, const std::shared_ptr<Pass>& pass, uint32_t& counter) {
@@ -233,7 +265,7 @@ void MemberRepairer::FinishStep(MemberId id, const std::shared_ptr<Pass>& pass, 
   const auto entry = members_.find(id);
   if (entry == members_.end() || entry->second.pass != pass) {
     FailWaiters(pass->waiters, {ErrorCode::kUnavailable, "the members of the code set have changed"});
-  } else if (pass->running_count == 0 && pass->next_index == pass->audit->missing_chunks.size()) {
+  } else if (pass->running_count == 0 && !pass->HasStep()) {
     FinishPass(entry->second, *pass);
   }
   Update();

@@ -6,7 +6,8 @@
 namespace fairfs {
 
 // Audits a member while the map has it as incomplete, after damage, at the start and daily, and
-// rebuilds what it lacks. The sets that lack the most members go first.
+// rebuilds what it lacks. It also reads each old chunk that is about to displace a previous disk's copy. The
+// sets that lack the most members go first.
 class MemberRepairer {
  public:
   // The references must outlive this object. See AuditMember for `min_cell_size`.
@@ -28,11 +29,15 @@ class MemberRepairer {
     std::set<BaseId> damaged_bases;
     std::vector<Callback<RepairMemberReply>> waiters;
     std::optional<MemberAudit> audit;
-    size_t next_index = 0;  // In `audit->missing_chunks`.
+    size_t next_index = 0;                 // In `audit->missing_chunks`.
+    std::vector<BaseId> unverified_bases;  // They follow the missing chunks.
     uint32_t running_count = 0;
     MemberRepair progress;
     RepairMemberReply result;      // Its lost chunks may also be on disks that are down.
     std::optional<Error> failure;  // The last one that a later pass may not have.
+
+    bool HasMissingChunk() const { return audit && next_index < audit->missing_chunks.size(); }
+    bool HasStep() const { return HasMissingChunk() || !unverified_bases.empty(); }
   };
 
   struct Member {
@@ -44,6 +49,7 @@ class MemberRepairer {
     std::shared_ptr<Pass> pass;
     std::optional<MemberRepair> last_result;
     std::set<BaseId> undecodable_bases;  // In the last pass.
+    std::set<BaseId> verified_bases;     // Read or rebuilt since the member became incomplete.
     // Since the start of the disk, which may be an old image that the leader has not recognized.
     bool has_started_audit = true;
     bool has_finished_audit = true;
@@ -59,6 +65,9 @@ class MemberRepairer {
   void StartSteps();
   Coroutine RunAudit(MemberId id, std::shared_ptr<Pass> pass);
   Coroutine RunRebuild(MemberId id, std::shared_ptr<Pass> pass);
+  Coroutine RunVerification(MemberId id, std::shared_ptr<Pass> pass);
+  // For a step that began at `start_time`, and has rebuilt or verified the chunk of `base`.
+  void RecordIntactChunk(MemberId id, const Pass& pass, BaseId base, TimePoint start_time);
   // Decrements `counter`, which is one of the two counts of steps.
   void FinishStep(MemberId id, const std::shared_ptr<Pass>& pass, uint32_t& counter);
   void FinishPass(Member& member, Pass& pass);

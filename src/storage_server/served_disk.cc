@@ -137,6 +137,7 @@ void ServedDisk::HandleMapChange() {
   spdlog::info("slot {} is registered as disk {}", disk_.slot, info->id);
   replicas_ = std::make_unique<ReplicaSet>(DiskContext{executor_, transport_, *engine_, map_, info->id},
                                            incarnation_, start_time_);
+  replicas_->context().is_reopened = disk_.expected_uuid != 0;
   queue_.SetPool(info->pool);
   replicas_->context().flash_shares.SetCallbacks([this](JobId job) { return queue_.GetJobWeight(job); },
                                                  [this] { executor_.Post([this] { on_slowdown_(); }); });

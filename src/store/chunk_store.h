@@ -56,8 +56,11 @@ class ChunkStore {
   // Returns the blocks of a piece that are intact. It takes up to two reads for each unreadable block.
   virtual void SalvagePiece(const ChunkId& id, ByteRange range, JobId job, Callback<SalvagedPiece> done) = 0;
   virtual void ReadDescription(const ChunkId& id, JobId job, Callback<ChunkDescription> done) = 0;
-  // Reads and verifies the whole chunk as kScrubJob.
-  virtual void ScrubChunk(const ChunkId& id, Callback<ChunkDescription> done) = 0;
+  // Reads and verifies the whole chunk.
+  virtual void VerifyChunk(const ChunkId& id, JobId job, Callback<ChunkDescription> done) = 0;
+  void ScrubChunk(const ChunkId& id, Callback<ChunkDescription> done) {
+    VerifyChunk(id, kScrubJob, std::move(done));
+  }
 };
 
 // Returns the stored checksums of a result of PlanChunkRead.

@@ -154,8 +154,8 @@ void LogChunkStore::ReadDescription(const ChunkId& id, JobId job, Callback<Chunk
   InspectChunk(id, job, /*is_data_verified=*/false, std::move(done));
 }
 
-void LogChunkStore::ScrubChunk(const ChunkId& id, Callback<ChunkDescription> done) {
-  InspectChunk(id, kScrubJob, /*is_data_verified=*/true, std::move(done));
+void LogChunkStore::VerifyChunk(const ChunkId& id, JobId job, Callback<ChunkDescription> done) {
+  InspectChunk(id, job, /*is_data_verified=*/true, std::move(done));
 }
 
 }  // namespace store

@@ -20,7 +20,7 @@ class LogChunkStore final : public ChunkStore {
     ReadIntactBlocks(id, range, job, std::move(done));
   }
   void ReadDescription(const ChunkId& id, JobId job, Callback<ChunkDescription> done) override;
-  void ScrubChunk(const ChunkId& id, Callback<ChunkDescription> done) override;
+  void VerifyChunk(const ChunkId& id, JobId job, Callback<ChunkDescription> done) override;
 
  private:
   Result<ChunkSummary> GetSummary(const ChunkId& id) const;

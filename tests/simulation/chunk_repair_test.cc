@@ -290,6 +290,22 @@ TEST_F(ChunkRepairTest, DiskThatReturnsAfterItsRepairGetsItsMembersBackWithoutAC
   EXPECT_TRUE(WaitForCollection());
 }
 
+TEST_F(ChunkRepairTest, DamagedChunkOfAReturnedDiskDoesNotDisplaceItsRebuiltCopy) {
+  const ChunkId id = StartWithOneStripe().front();
+  const DiskId disk = GetDisk(id);
+  StorageHost& host = GetHost(id);
+  CorruptChunk(id, 8 * kKiB);
+  host.CutPower();
+  ASSERT_OK(WaitForRepair());
+  ASSERT_NE(GetDisk(id), disk);
+  host.Start();
+  RunFor(30s);
+  ASSERT_EQ(GetDisk(id), disk);
+  EXPECT_TRUE(ListDamagedRanges(id).empty());
+  EXPECT_OK(WaitForRepair());
+  EXPECT_TRUE(WaitForCollection());
+}
+
 TEST_F(ChunkRepairTest, ThirdLossWaitsForItsDisk) {
   StartCluster(10);
   const std::vector<StorageHost*> hosts = ListFirstStripeHosts();

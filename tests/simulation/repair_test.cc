@@ -306,6 +306,23 @@ TEST_F(RepairTest, DamagedIndexPageOfTheOnlyCopyCostsOnlyThatObject) {
   ExpectIntactReplicas();
 }
 
+TEST_F(RepairTest, DamagedCopyOfAReturnedDiskDoesNotDisplaceTheRestoredOne) {
+  for (const bool is_page_damaged : {false, true}) {
+    SCOPED_TRACE(is_page_damaged ? "index page" : "data block");
+    StartCluster();
+    EmptyCaches();
+    secondary_->Kill();
+    is_page_damaged ? CorruptIndexPage(*secondary_) : CorruptData(*secondary_, first_write_, 0);
+    RunFor(1min);
+    secondary_->Start();
+    RunFor(30s);
+    const ClusterMap map = cluster_->WaitUntilSettled().value().map;
+    ASSERT_EQ(&GetMemberHost(map, 1), secondary_);
+    WipeDisks(*primary_);
+    ExpectData(1, first_write_);
+  }
+}
+
 TEST_F(RepairTest, ReturningDiskRestoresAnObjectWhoseIndexPageWasLost) {
   // The disk returns at each stage of the replacement.
   for (const uint32_t host_count : {3, 4}) {
