@@ -19,19 +19,37 @@ std::vector<std::vector<DiskId>> ListDrives(const ClusterMap& map) {
     drive_indexes.emplace(get_key(disk), drives.size());
     drives.push_back({disk.id});
   }
+  const auto get_first = [&](const auto& entry) -> const DiskInfo& {
+    return map.disks[drives[entry.second].front().value];
+  };
+  const auto is_taken = [&](const auto& entry, uint32_t slot) {
+    return std::ranges::any_of(drives[entry.second],
+                               [&](DiskId id) { return map.disks[id.value].slot == slot; });
+  };
+  // A drive and its replacement have the same key, but only the partitions of one drive share an incarnation.
+  std::vector<DiskId> unmatched_disks;
   for (const DiskInfo& disk : map.disks) {
     if (GetPartitionIndex(disk.slot) == 0) continue;
-    // A drive and its replacement have the same key. The partitions of each register at the same time.
+    const auto [begin, end] = drive_indexes.equal_range(get_key(disk));
+    const auto match = std::find_if(begin, end, [&](const auto& entry) {
+      return get_first(entry).incarnation == disk.incarnation && !is_taken(entry, disk.slot);
+    });
+    (match == end ? unmatched_disks : drives[match->second]).push_back(disk.id);
+  }
+  // These have missed an opening of their drive, or have been down since an earlier release. The partitions
+  // of a drive first register at the same time.
+  for (const DiskId id : unmatched_disks) {
+    const DiskInfo& disk = map.disks[id.value];
     const auto get_distance = [&](const auto& entry) {
-      const DiskInfo& first = map.disks[drives[entry.second].front().value];
-      const bool is_taken = std::ranges::any_of(
-          drives[entry.second], [&](DiskId id) { return map.disks[id.value].slot == disk.slot; });
-      return std::tuple(is_taken, (first.mode == DiskMode::kRemoved) != (disk.mode == DiskMode::kRemoved),
-                        first.is_up != disk.is_up, std::abs(int64_t{first.id.value} - disk.id.value));
+      const DiskInfo& first = get_first(entry);
+      return std::tuple(is_taken(entry, disk.slot), first.is_up != disk.is_up,
+                        (first.mode == DiskMode::kRemoved) != (disk.mode == DiskMode::kRemoved),
+                        std::abs(int64_t{first.id.value} - disk.id.value));
     };
     const auto [begin, end] = drive_indexes.equal_range(get_key(disk));
     const auto nearest = std::ranges::min_element(begin, end, {}, get_distance);
-    (nearest == end ? drives.emplace_back() : drives[nearest->second]).push_back(disk.id);
+    (nearest == end || is_taken(*nearest, disk.slot) ? drives.emplace_back() : drives[nearest->second])
+        .push_back(id);
   }
   std::ranges::sort(drives);
   return drives;

@@ -60,9 +60,9 @@ std::map<SlotKey, SlotStatistics> InspectShards(const ClusterConfig& config,
   std::map<SlotKey, SlotStatistics> slots;
   std::set<ServerId> silent_servers;
   std::set<ServerId> answering_servers;
-  std::set<uint64_t> incarnations;
+  std::set<std::pair<uint32_t, uint64_t>> incarnations;  // With their slots.
   if (status) {
-    for (const DiskInfo& disk : status->map.disks) incarnations.insert(disk.incarnation);
+    for (const DiskInfo& disk : status->map.disks) incarnations.emplace(disk.slot, disk.incarnation);
   }
   for (const ShardObservation& shard : shards) {
     if (!shard.statistics) {
@@ -74,7 +74,7 @@ std::map<SlotKey, SlotStatistics> InspectShards(const ClusterConfig& config,
     answering_servers.insert(shard.server);
     for (const SlotStatistics& slot : shard.statistics->slots) {
       slots[{shard.server, slot.slot}] = slot;
-      if (slot.failure.empty() && (!status || incarnations.contains(slot.incarnation))) continue;
+      if (slot.failure.empty() && (!status || incarnations.contains({slot.slot, slot.incarnation}))) continue;
       problems.push_back(fmt::format(
           "{} on storage server {} is offline: {}", GetDiskPath(config, {shard.server, slot.slot}),
           shard.server,

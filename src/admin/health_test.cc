@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "admin/drives.h"
 #include "common/shard_assignment.h"
 
 namespace fairfs {
@@ -49,6 +50,7 @@ TEST_F(HealthTest, PartitionsAreListedAsTheirDriveAndNotAsItsReplacement) {
     disk.id = DiskId{static_cast<uint32_t>(status_.disks.size())};
     disk.slot = MakeSlot(0, partition_index);
     disk.is_up = is_up;
+    disk.incarnation = 100 + disk.id.value;
     status_.map.disks.push_back(disk);
     status_.disks.push_back({.disk = disk.id, .free_bytes = kMiB, .heartbeat_age = 0s});
   };
@@ -73,6 +75,27 @@ TEST_F(HealthTest, PartitionsAreListedAsTheirDriveAndNotAsItsReplacement) {
   status_.map.disks[5].is_up = false;
   add_partition(0, /*is_up=*/false);
   EXPECT_EQ(FormatJson(DescribeHealth(config_, status_, shards_)["disks"].back()["partition_ids"]), "[6,4]");
+}
+
+TEST_F(HealthTest, PartitionsOfOneOpeningStayTogetherInEveryState) {
+  // Disks 2 and 3 are the failed drive, and 4 and 5 its replacement.
+  for (uint32_t id = 3; id < 6; ++id) {
+    DiskInfo disk = status_.map.disks[2];
+    disk.id = DiskId{id};
+    disk.slot = MakeSlot(0, id % 2);
+    disk.incarnation += id / 4;
+    status_.map.disks.push_back(disk);
+  }
+  for (uint32_t states = 0; states < 256; ++states) {
+    for (uint32_t index = 0; index < 4; ++index) {
+      DiskInfo& disk = status_.map.disks[2 + index];
+      disk.is_up = (states >> 2 * index & 1) != 0;
+      disk.mode = (states >> 2 * index & 2) != 0 ? DiskMode::kRemoved : DiskMode::kActive;
+    }
+    const std::vector<std::vector<DiskId>> expected{
+        {DiskId{0}}, {DiskId{1}}, {DiskId{2}, DiskId{3}}, {DiskId{4}, DiskId{5}}};
+    ASSERT_EQ(ListDrives(status_.map), expected) << "states " << states;
+  }
 }
 
 TEST_F(HealthTest, CopiesInOneFailureDomainAreOneCopy) {

@@ -20,7 +20,7 @@ ServedDisk::ServedDisk(Executor& executor, Transport& transport, LeaderClient& l
       run_in_background_(options.run_in_background),
       on_slowdown_(std::move(on_slowdown)),
       start_time_(executor.GetTime()),
-      incarnation_(executor.GenerateRandom() | 1),
+      incarnation_((disk_.incarnation ? *disk_.incarnation : executor.GenerateRandom()) | 1),
       device_(executor_, *disk_.device),
       queue_(executor_, options.scheduler),
       admission_(executor_, queue_) {

@@ -29,6 +29,8 @@ struct ShardDisk {
   uint64_t expected_uuid = 0;
   // Receives the uuid once the store is open, and the error once the disk is offline. May be null.
   std::function<void(const Result<uint64_t>&)> on_state_change;
+  // Random for each opening of the drive. Its partitions share it, which shows that they belong together.
+  std::optional<uint64_t> incarnation;
 };
 
 struct DiskOptions {

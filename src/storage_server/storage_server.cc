@@ -77,6 +77,7 @@ class StorageServer {
     std::optional<DiskSupervisor> supervisor;
     std::optional<DiskOpener> opener;
     std::vector<DiskOpener::DeviceFactory> factories;  // Until their partitions start.
+    uint64_t incarnation = 0;
   };
 
   void RunShard(uint32_t index) {
@@ -142,7 +143,8 @@ class StorageServer {
 
   void OpenDisk(ConfiguredDisk& disk) {
     ShardThread& thread = GetShardThread(disk.index, 0);
-    const auto on_opened = [&disk](std::vector<DiskOpener::DeviceFactory> factories) {
+    const auto on_opened = [&disk, &thread](std::vector<DiskOpener::DeviceFactory> factories) {
+      disk.incarnation = thread.loop->GenerateRandom();
       disk.factories = std::move(factories);
       disk.supervisor->HandleOpenedDisk(static_cast<uint32_t>(disk.factories.size()));
     };
@@ -160,6 +162,7 @@ class StorageServer {
     const uint32_t slot = MakeSlot(disk.index, index);
     const uint32_t count = disk.supervisor->partition_count();
     ShardDisk partition{slot, nullptr, config.pool, IsFlashDisk(config), count, expected_uuid};
+    partition.incarnation = disk.incarnation;
     partition.on_state_change = [this, &disk, slot, count,
                                  is_first = expected_uuid == 0](const Result<uint64_t>& uuid) mutable {
       if (std::exchange(is_first, false)) ReportFirstOpening(slot, count, uuid);
