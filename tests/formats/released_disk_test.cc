@@ -12,6 +12,8 @@ std::string ReadReleasedFile(uint32_t version, std::string_view extension) {
       .value();
 }
 
+constexpr uint64_t kFirstNewBase = 101;  // The images have lower ones.
+
 class ReleasedDiskTest : public testing::TestWithParam<uint32_t> {
  protected:
   void SetUp() override {
@@ -24,6 +26,11 @@ class ReleasedDiskTest : public testing::TestWithParam<uint32_t> {
     std::string text;
     for (const ObjectSummary& summary : harness_.store->ListObjects({}, 1000))
       text += DescribeObject(harness_, summary, ExtentBounds::kJoined);
+    for (const ChunkSummary& chunk : harness_.GetChunks().ListChunks({}, SIZE_MAX)) {
+      if (chunk.id.base.value >= kFirstNewBase) continue;
+      EXPECT_OK(harness_.ScrubChunk(chunk.id));
+      text += fmt::format("{}: digest {:x}\n", FormatChunkId(chunk.id), chunk.digest);
+    }
     return text;
   }
 
@@ -51,7 +58,7 @@ TEST_P(ReleasedDiskTest, KeepsItsDataWhileEveryZoneIsCleaned) {
 TEST_P(ReleasedDiskTest, KeepsItsDataWhileChunksReuseItsFreeZones) {
   const std::string expected = DescribeOldObjects();
   constexpr uint64_t kLength = 100'000;
-  for (uint64_t number = 1; number < 3 * kImageSize / kLength; ++number) {
+  for (uint64_t number = kFirstNewBase; number < kFirstNewBase - 1 + 3 * kImageSize / kLength; ++number) {
     const ChunkDescription chunk = DescribeTestChunk(number, kLength);
     ASSERT_OK(harness_.WriteChunk(chunk));
     if (number % 50 == 1) {
@@ -101,7 +108,7 @@ TEST_P(ReleasedDiskTest, OpeningRaisesTheVersionSoOlderProgramsRefuseIt) {
         harness_.image->Read(copy * store::kBlockSize, store::kBlockSize).view().starts_with(expected));
 }
 
-INSTANTIATE_TEST_SUITE_P(Versions, ReleasedDiskTest, testing::Values(1, 2, 3));
+INSTANTIATE_TEST_SUITE_P(Versions, ReleasedDiskTest, testing::Values(1, 2, 3, 4));
 INSTANTIATE_TEST_SUITE_P(Versions, ReleasedDiskWithoutParityTest, testing::Values(1));
 
 }  // namespace

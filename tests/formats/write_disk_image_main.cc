@@ -60,6 +60,7 @@ class ImageWriter {
     AppendWrite({group, object.file, 3}, 100);
     Append(EvictExtentsRecord{{group, object.file, 3},
                               {{0, kMiB}, {Epoch{2}, sequence_}, BaseId{sequence_}, 100}});
+    if (random_() % 2 == 0) Append(ExpireEvictionsRecord{group, {{object.file, 3, BaseId{sequence_}}}});
     const BaseId base{1 + random_() % 4};
     Append(DeleteChunksRecord{{base}});
     FAIRFS_CHECK(harness_.WriteChunk(DescribeTestChunk(base.value, base.value * 10'000)).has_value());

@@ -15,16 +15,19 @@ import tempfile
 import time
 from pathlib import Path
 
-from conftest import BINARY, Cluster
+from conftest import BINARY, Cluster, wait_until
 from mount_support import mount_cluster
 
 MIB = 1 << 20
-SERVER_COUNT = 3
+SERVER_COUNT = 4
 SETTING_COMMANDS = [
     ("job", "set", "ocean", "--weight", 8, "--limit", "100MiB/s", "--account", "lab", "--owner", "any"),
     ("account", "set", "lab", "--weight", 3),
     ("quota", "set", 1234, "--bytes", "10GiB", "--files", 77),
     ("layout", "set", "/tree/narrow", "--stripe-unit", "128KiB", "--stripe-count", 1),
+    ("layout", "set", "/tree/capacity", "--write-pool", "capacity"),
+    ("pool", "set", "capacity", "--code", "2+1"),
+    ("trash", "set", "/tree/trash", "--retention", "36500d", "--min-age", 0),
 ]
 
 
@@ -57,7 +60,7 @@ def generate_data(generator, size):
 def write_tree(root, generator):
     for index in range(20):
         (root / f"small-{index}").write_bytes(generate_data(generator, index * 1000))
-    for path in root / "wide", root / "narrow/file", root / "truncated":
+    for path in root / "wide", root / "narrow/file", root / "capacity/file", root / "truncated":
         path.write_bytes(generate_data(generator, 3 * MIB + 17))
     os.truncate(root / "truncated", MIB + 5)
     os.truncate(root / "truncated", 2 * MIB)
@@ -73,6 +76,31 @@ def write_tree(root, generator):
     with open(root / "overwritten", "wb", buffering=0) as file:  # Exceeds the disks, so they clean.
         for _ in range(3000):
             os.pwrite(file.fileno(), generate_data(generator, 60_000), generator.randrange(8 * MIB))
+
+
+def write_migrated_files(cluster, root, generator):
+    sizes = {"small": 5000, "whole": 5 * MIB + 17, "overwritten": 4 * MIB, "truncated": 3 * MIB}
+    for name, size in sizes.items():
+        (root / "migrated" / name).write_bytes(generate_data(generator, size))
+    cluster.run("migrate", "/tree/migrated")
+    with open(root / "migrated/overwritten", "r+b", buffering=0) as file:
+        for offset in 100, MIB - 3000, 4 * MIB - 1000:
+            os.pwrite(file.fileno(), generate_data(generator, 10_000), offset)
+    os.truncate(root / "migrated/truncated", MIB + 5)
+    os.truncate(root / "migrated/truncated", 2 * MIB)
+
+
+def fill_trash(cluster, root, generator):
+    """Remove a replicated and a migrated file, and return their descriptions by name."""
+    for name in "replicated", "migrated":
+        (root / "trash" / name).write_bytes(generate_data(generator, 2 * MIB + 9))
+    os.setxattr(root / "trash/migrated", "user.units", b"metre")
+    cluster.run("migrate", "/tree/trash/migrated")
+    descriptions = describe_tree(root / "trash")
+    for name in descriptions:
+        os.unlink(root / "trash" / name)
+        wait_until(lambda: name in cluster.run("trash", "list", "/tree/trash").stdout)
+    return descriptions
 
 
 def crash_with_pending_work(cluster, root):
@@ -92,12 +120,23 @@ def crash_with_pending_work(cluster, root):
 
 def write_archive(archive, directory):
     cluster = Cluster(directory / "cluster")
-    cluster.control("up", "--servers", SERVER_COUNT, "--disk-size", "64MiB")
+    flash_options = ("--flash-per-server", 1, "--flash-size", "64MiB")
+    cluster.control("up", "--servers", SERVER_COUNT, "--disk-size", "64MiB", *flash_options)
+    # Each file stays where this script puts it, however late a test opens the archive.
+    with open(cluster.directory / "cluster.toml", "a") as config:
+        config.write("\n[migration]\nautomatic = false\n")
+    cluster.control("restart", "--server", "all")
+    cluster.run("status", "--wait", 60)
     with mount_cluster(cluster, directory / "mount") as root:
-        (root / "tree/narrow").mkdir(parents=True)
+        for name in "narrow", "capacity", "migrated", "trash":
+            (root / "tree" / name).mkdir(parents=True)
         for command in SETTING_COMMANDS:
             cluster.run(*command)
-        write_tree(root / "tree", random.Random(1))
+        generator = random.Random(1)
+        write_tree(root / "tree", generator)
+        write_migrated_files(cluster, root / "tree", generator)
+        trash = fill_trash(cluster, root / "tree", generator)
+        (cluster.directory / "trash.json").write_text(json.dumps(trash, indent=1))
         cluster.control("restart", "--server", 0)
         cluster.run("status", "--wait", 60)
         (cluster.directory / "tree.json").write_text(json.dumps(describe_tree(root / "tree"), indent=1))
