@@ -69,6 +69,16 @@ Result<std::vector<DiskId>> ListChunkDisks(const ClusterMap& map, const BaseReco
   return disks;
 }
 
+// An unused table does not hold back the removal of its disks. Once it is used, it is no longer rebuilt.
+Result<void> CheckTableIsCurrent(const ClusterMap& map, const CodeSetTable& table) {
+  if (table.is_used) return {};
+  for (const DiskId disk : ListMemberDisks(table)) {
+    if (map.disks[disk.value].mode == DiskMode::kRemoved)
+      return MakeError(ErrorCode::kWouldBlock, "code table {} still has the removed disk {}", table.id, disk);
+  }
+  return {};
+}
+
 // A new base must not pass off old bytes for a lost write, or replace one that outlives a lost group. The
 // worker checks the losses of groups before its layout, and a group refuses its reads after a later one.
 Result<void> CheckGroups(const ClusterMap& map, const AttemptTarget& target, const BaseRecord& base) {
@@ -156,6 +166,8 @@ Result<BaseRecord> Execute(Operation& operation, const BeginAttemptRequest& requ
   if (target->inode.IsSizeExact()) base.modification_time = target->inode.attributes.modification_time;
   FAIRFS_RETURN_IF_ERROR(ValidateAttempt(attempt, target->inode.segment_size));
   FAIRFS_RETURN_IF_ERROR(ListChunkDisks(operation.cluster.map(), base));
+  FAIRFS_RETURN_IF_ERROR(
+      CheckTableIsCurrent(operation.cluster.map(), *operation.cluster.map().FindCodeTable(base.sets.table)));
   FAIRFS_RETURN_IF_ERROR(CheckGroups(operation.cluster.map(), *target, base));
   FAIRFS_RETURN_IF_ERROR(AddBase(target->layout.bases, base));
   const std::vector<GroupId> groups = ListLayoutGroups(target->layout);

@@ -199,6 +199,13 @@ void PlanMemberChanges(ChunkDisks& disks, CodeTableEditor& editor, std::vector<D
     // An image from before the repair must not pass as this disk.
     disk_changes.emplace_back(disk).sequence_floor = disks.monitor().GetHighestSequence(disk);
   }
+  // A table that was unused does not hold back the removal of its disks, and may be used again.
+  std::set<DiskId> removed_disks;
+  for (const DiskInfo& disk : editor.map().disks) {
+    if (disk.mode == DiskMode::kRemoved && !disk.is_up && disks.GetCounts(disk.id).leaving_count != 0)
+      removed_disks.insert(disk.id);
+  }
+  if (!removed_disks.empty()) RecordLostChunks(removed_disks, /*is_given_up=*/true, editor);
   for (const DiskId id : disks.TakeReturnedDisks()) replacer.RestoreMembers(editor.map().disks[id.value]);
   if (disks.IsSearchDue()) replacer.ReplaceUnsuitableMembers();
   for (const CodeSetId id : disks.TakeMisplacedSets()) replacer.SeparateMembers(id);

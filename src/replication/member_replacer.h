@@ -15,6 +15,7 @@ namespace fairfs {
 // | A disk returns with chunks of it                             | That disk is the member again            |
 // | Its disk is lost, drained or out of space                    | The least busy disk with space takes it  |
 // | Its disk is in the failure domain of another member          | A domain with fewer members takes it     |
+// | A previous disk is removed and down                          | It is given up                           |
 //
 // Appends to `disk_changes` the disks whose log sequence must be recorded in the same version.
 void PlanMemberChanges(ChunkDisks& disks, CodeTableEditor& editor, std::vector<DiskInfo>& disk_changes);

@@ -306,6 +306,28 @@ TEST_F(ChunkRepairTest, DamagedChunkOfAReturnedDiskDoesNotDisplaceItsRebuiltCopy
   EXPECT_TRUE(WaitForCollection());
 }
 
+TEST_F(ChunkRepairTest, EarlierCodeIsUsedAgainAfterItsDisksWereRemoved) {
+  constexpr ErasureCode kEarlierCode{2, 1};
+  StartCluster(7, /*seed=*/1, {}, /*file_count=*/0);
+  for (const ErasureCode code : {kEarlierCode, ErasureCode{2, 2}}) {
+    ASSERT_OK(cluster_->SetPoolCode("capacity", code));
+    RunFor(5s);
+  }
+  const ClusterMap map = GetMap();
+  const CodeSet& set = std::ranges::find(map.code_tables, kEarlierCode, &CodeSetTable::code)->sets.front();
+  for (const DiskId disk : {set.members.front().disk, set.members.back().disk}) {
+    ASSERT_OK(cluster_->SetDiskMode(disk, DiskMode::kDraining));
+    ASSERT_TRUE(WaitUntil([&] { return GetMap().FindDisk(disk)->mode == DiskMode::kRemoved; }, 1min));
+    GetHost(map.FindDisk(disk)->server.value).Kill();
+  }
+  RunFor(5s);
+  ASSERT_OK(cluster_->SetPoolCode("capacity", kEarlierCode));
+  // This attempt precedes the table's rebuild.
+  EXPECT_ERROR(files_->WriteFile(100 * kKiB), ErrorCode::kWouldBlock);
+  ASSERT_OK(files_->WriteFile(100 * kKiB));
+  EXPECT_OK(WaitForRepair());
+}
+
 TEST_F(ChunkRepairTest, ThirdLossWaitsForItsDisk) {
   StartCluster(10);
   const std::vector<StorageHost*> hosts = ListFirstStripeHosts();
