@@ -9,6 +9,16 @@ namespace {
 constexpr size_t kMaxDrivesPerUsableDrive = 4;
 constexpr Duration kMaxTableIdleTime = 1h;
 
+bool HasTwoPlaceableDomains(const ClusterMap& map, const std::vector<PoolId>& pools) {
+  const DiskInfo* first_disk = nullptr;
+  for (const DiskInfo& disk : map.disks) {
+    if (!disk.IsPlaceable() || std::ranges::count(pools, disk.pool) == 0) continue;
+    if (first_disk == nullptr) first_disk = &disk;
+    if (disk.failure_domain != first_disk->failure_domain) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 LoadPlanner& PoolPlacer::GetPlanner(PoolId pool) {
@@ -60,6 +70,13 @@ Result<std::vector<WeightedPair>> PoolPlacer::PlaceInPools(PlaceFunction& place,
   std::vector<PoolId> candidates;
   for (const PoolId pool : {GetWritePool(map_, pools), GetCapacityPool(map_, pools), GetCapacityPool(map_)}) {
     if (std::ranges::count(candidates, pool) == 0) candidates.push_back(pool);
+  }
+  // Disks that are down keep their pool the default, as a dead one does after the others have left it.
+  for (const PoolId pool : used_pools_) {
+    if (std::ranges::count(candidates, pool) == 0 &&
+        IsFlashPool(map_, pool) == IsFlashPool(map_, candidates.back()) &&
+        !HasTwoPlaceableDomains(map_, candidates))
+      candidates.push_back(pool);
   }
   for (const PoolId pool : candidates) {
     if (pool != candidates.back() && IsFlashPool(map_, pool) && !HasEnoughDrives(pool, request.job)) continue;
