@@ -23,7 +23,7 @@ The listing is soft state: a new leader repeats it, and adoption is idempotent.
 | The objects are empty | The base is [retired](retirement.md) | The disks refuse every earlier client |
 
 An eviction changes an object's digest, which would give every migrated file a new modification time and clear its set-id bits. So a base records the file's time, an object without
-new extents counts as unchanged, and an adopted base with another time marks the file as changed. A file that migrates during the backup, or that had a writer when it migrated, still gets a new time.
+new extents counts as unchanged, and an adopted base with another time marks the file as changed. A file that had a writer when it migrated still gets a new time.
 
 An adopted base does not know a later truncation. The size therefore covers its data, and the truncated part gives `EIO` like any other. Otherwise an append would find data past the end for ever.
 A worker that replaces such a base lists the objects' holes and omits the data below them, or it would store zeros for that error. Lowering the base's end in the audit
@@ -34,4 +34,4 @@ A truncation also resets the data end of an evicted object. So an eviction recor
 **Wrong at first:** the worker described its chunks with its own copy of the attempt, which lacked the map version and the time that the leader adds. Every adopted base then counted as
 distrusted. The reply to `BeginAttemptRequest` is now the logged base.
 
-The leader holds 24 bytes for each chunk that was written since the backup. Neither that nor the time of the listing has been measured at scale.
+The leader holds 24 bytes for each chunk that was written since the backup, and about 10 for each other base. Neither that nor the time of the listing has been measured at scale.

@@ -222,6 +222,15 @@ class BackupWriter {
     return digests;
   }
 
+  // Returns the file's present attributes, if it is known to have the change time of `inode`.
+  std::optional<FileAttributes> StatIfUnchanged(const Inode& inode) {
+    if (has_stat_timed_out_) return std::nullopt;
+    const auto current = CallLeader(StatRequest{.path = {.base = inode.GetId()}});
+    has_stat_timed_out_ = !current && ClassifyError(current.error().code) != ErrorClass::kPermanent;
+    if (!current || current->change_time != inode.attributes.change_time) return std::nullopt;
+    return *current;
+  }
+
   // Returns `frame` with Inode::backup_digest, Inode::backup_id and Inode::has_no_data_in_backup set.
   Result<std::string> AnnotateInodes(const std::string& frame) {
     const Result<std::vector<Change>> changes = ParseChanges(frame);
@@ -235,19 +244,23 @@ class BackupWriter {
         AppendChange(change.key, change.value, annotated);
         continue;
       }
-      // The modification time lacks the unreported writes of an open handle, and may lack those between the
-      // two lists, so any data then counts as new.
       const auto earlier = earlier_digests_->find(inode.GetId().value);
       const auto later = later_digests_->find(inode.GetId().value);
-      const bool is_unchanged = earlier != earlier_digests_->end() && later != later_digests_->end() &&
-                                earlier->second.HasSameData(later->second) && inode.writer_count == 0;
-      inode.backup_digest = is_unchanged ? later->second.digest : 0;
+      inode.backup_digest = 0;
       inode.backup_id = backup_id_;
-      if (inode.attributes.size != 0 && !has_stat_timed_out_ && later == later_digests_->end()) {
+      if (later == later_digests_->end()) {
         // A deletion or a truncation since the snapshot may have removed the data.
-        const auto current = CallLeader(StatRequest{.path = {.base = inode.GetId()}});
-        has_stat_timed_out_ = !current && ClassifyError(current.error().code) != ErrorClass::kPermanent;
-        inode.has_no_data_in_backup = current && current->change_time == inode.attributes.change_time;
+        inode.has_no_data_in_backup = inode.attributes.size != 0 && StatIfUnchanged(inode);
+      } else if (inode.writer_count == 0) {
+        // The modification time lacks the unreported writes of an open handle, and may lack those between the
+        // two lists, so any data then counts as new. A migration changes the lists too, but not the inode.
+        const auto has_had_no_writer = [&] {
+          const std::optional<FileAttributes> current = StatIfUnchanged(inode);
+          return current && current->is_size_exact;
+        };
+        if ((earlier != earlier_digests_->end() && earlier->second.HasSameData(later->second)) ||
+            (inode.IsSizeExact() && has_had_no_writer()))
+          inode.backup_digest = later->second.digest;
       }
       AppendChange(change.key, Encode(inode).append(later_fields), annotated);
     }

@@ -15,8 +15,7 @@ constexpr size_t kConcurrency = 128;
 constexpr uint32_t kChunksPerPage = 256;  // Each costs the leader's thread up to three reads of its store.
 constexpr Duration kTimeout = 10s;
 constexpr Duration kRetryDelay = 200ms;
-
-bool IsDescribed(const FoundBase& found) { return found.description.base.id != BaseId{}; }
+constexpr Duration kPagePause = 1ms;  // Between any two pages, so that replies which arrive together yield.
 
 }  // namespace
 
@@ -43,9 +42,9 @@ auto RestoredChunks::AwaitLoop(size_t count, const Step& step) {
   });
 }
 
-auto RestoredChunks::AwaitRetryDelay() {
-  return AwaitTask([this](Task resume) {
-    state_.executor().ScheduleAfter(kRetryDelay, lifetime_.Guard(std::move(resume)));
+auto RestoredChunks::AwaitDelay(Duration delay) {
+  return AwaitTask([this, delay](Task resume) {
+    state_.executor().ScheduleAfter(delay, lifetime_.Guard(std::move(resume)));
   });
 }
 
@@ -62,7 +61,7 @@ std::optional<std::vector<GroupId>> RestoredChunks::FindGroupsWithData(FileId fi
 }
 
 Coroutine RestoredChunks::Run() {
-  while (cluster_.is_awaiting_attachment()) co_await AwaitRetryDelay();
+  while (cluster_.is_awaiting_attachment()) co_await AwaitDelay(kRetryDelay);
   const auto list_chunks = [this](size_t index, Callback<void> done) {
     const DiskInfo& disk = cluster_.map().disks[index];
     if (!disk.is_up || inventory_.listed_disks.contains(disk.id)) return done({});
@@ -71,33 +70,24 @@ Coroutine RestoredChunks::Run() {
   while (true) {
     std::ignore = co_await AwaitLoop(cluster_.map().disks.size(), list_chunks);
     if (HaveEnoughDisksAnswered()) break;
-    co_await AwaitRetryDelay();
+    co_await AwaitDelay(kRetryDelay);
   }
 
-  std::vector<FoundBase*> undescribed;
-  undescribed.reserve(bases_.size());
-  for (auto& [id, found] : bases_) undescribed.push_back(&found);
-  const auto describe = [&](size_t index, Callback<void> done) {
-    DescribeBase(*undescribed[index], std::move(done));
+  // A base that is not described queues itself again.
+  const auto describe = [this](size_t, Callback<void> done) {
+    FoundBase& found = *undescribed_bases_.front();
+    undescribed_bases_.pop_front();
+    DescribeBase(found, std::move(done));
   };
   while (true) {
-    std::ignore = co_await AwaitLoop(undescribed.size(), describe);
-    std::erase_if(undescribed,
-                  [](const FoundBase* found) { return IsDescribed(*found) || found->locations.empty(); });
-    if (undescribed.empty()) break;
-    co_await AwaitRetryDelay();
+    std::ignore = co_await AwaitLoop(undescribed_bases_.size(), describe);
+    if (undescribed_bases_.empty()) break;
+    co_await AwaitDelay(kRetryDelay);
   }
-  std::vector<const FoundBase*> described;
-  for (const auto& [id, found] : bases_) {
-    if (!IsDescribed(found)) continue;
-    described.push_back(&found);
-    if (!found.is_orphan)
-      segments_[{found.description.file, found.description.segment}].bases.push_back(&found);
-  }
-  cluster_.AttachCodeTables(PlanTableAdoption(cluster_.map(), std::exchange(inventory_, {}), described));
+  cluster_.AttachCodeTables(PlanTableAdoption(cluster_.map(), std::exchange(inventory_, {}), table_bases_));
   has_bases_ = true;
   if (segments_.empty()) co_return;
-  spdlog::info("the disks have {} bases that the restored metadata lacks", described.size());
+  spdlog::info("the disks have {} bases that the restored metadata lacks", bases_.size());
 
   std::set<GroupId> unlisted_groups;
   for (const GroupInfo& group : cluster_.map().groups) {
@@ -113,7 +103,7 @@ Coroutine RestoredChunks::Run() {
     };
     std::ignore = co_await AwaitLoop(groups.size(), list_objects);
     if (unlisted_groups.empty()) break;
-    co_await AwaitRetryDelay();
+    co_await AwaitDelay(kRetryDelay);
   }
   has_objects_ = true;
 }
@@ -131,8 +121,11 @@ Coroutine RestoredChunks::ListChunks(DiskId disk, Callback<void> done) {
   std::map<MemberId, HeldChunks> members;
   for (ListChunksRequest request{disk, {}, kChunksPerPage};;) {
     const Result<ListChunksReply> page = co_await AwaitReply(disk, request);
-    if (!page || !RecordChunks(disk, page->chunks, members)) co_return done({});
+    if (!page) co_return done({});
     if (page->chunks.empty()) break;
+    while (state_.executor().GetTime() < next_page_time_) co_await AwaitDelay(kPagePause);
+    if (!RecordChunks(disk, page->chunks, members)) co_return done({});
+    next_page_time_ = state_.executor().GetTime() + kPagePause;
     request.first = page->chunks.back().id;
     ++request.first.member_index;
   }
@@ -151,9 +144,11 @@ bool RestoredChunks::RecordChunks(DiskId disk, const std::vector<ChunkSummary>& 
     };
     const BaseId id = chunk.id.base;
     if (!bases_.contains(id)) {
-      const BaseState state = GetBaseState(transaction, id);
+      const BaseState state =
+          committed_bases_.contains(id) ? BaseState::kCommitted : GetBaseState(transaction, id);
       if (transaction.IsAborted()) return false;
       if (state == BaseState::kCommitted) {
+        committed_bases_.insert(id);
         ++get_counts().committed_count;
         continue;
       }
@@ -165,7 +160,7 @@ bool RestoredChunks::RecordChunks(DiskId disk, const std::vector<ChunkSummary>& 
       if (is_orphan &&
           (cluster_.map().FindCodeTable(table) != nullptr || !reserved_tables_.insert(table).second))
         continue;
-      bases_[id].is_orphan = is_orphan;
+      undescribed_bases_.emplace_back(&bases_[id])->is_orphan = is_orphan;
     }
     bases_[id].locations.push_back({chunk.id, disk});
     ++get_counts().found_count;
@@ -173,7 +168,6 @@ bool RestoredChunks::RecordChunks(DiskId disk, const std::vector<ChunkSummary>& 
   return true;
 }
 
-// Clears the locations if none of them will give the description.
 Coroutine RestoredChunks::DescribeBase(FoundBase& found, Callback<void> done) {
   bool may_succeed_later = false;
   for (const ChunkLocation& location : found.locations) {
@@ -186,12 +180,29 @@ Coroutine RestoredChunks::DescribeBase(FoundBase& found, Callback<void> done) {
     Result<ChunkDescription> description = co_await AwaitReply(location.disk, request);
     if (description && ValidateChunkDescription(*description)) {
       found.description = std::move(*description);
+      RecordDescription(found);
       co_return done({});
     }
     may_succeed_later |= !description && ClassifyError(description.error().code) != ErrorClass::kPermanent;
   }
-  if (!may_succeed_later) found.locations.clear();
+  if (may_succeed_later) undescribed_bases_.push_back(&found);
   done({});
+}
+
+void RestoredChunks::RecordDescription(const FoundBase& found) {
+  if (!found.is_orphan)
+    segments_[{found.description.file, found.description.segment}].bases.push_back(&found);
+  const BaseRecord& base = found.description.base;
+  const auto known = std::ranges::find_if(table_bases_, [&](const FoundBase* other) {
+    const BaseRecord& other_base = other->description.base;
+    return other_base.sets.table == base.sets.table && other_base.code == base.code &&
+           other->is_orphan == found.is_orphan;
+  });
+  if (known == table_bases_.end()) {
+    table_bases_.push_back(&found);
+  } else if ((*known)->description.base.sets.ring_size < base.sets.ring_size) {
+    *known = &found;
+  }
 }
 
 Coroutine RestoredChunks::ListObjects(GroupId group, Callback<void> done) {

@@ -1,9 +1,12 @@
 // Finds where the chunks are after a restore, and what migrations have written since its backup. Runs on the
-// leader, and holds only soft state. See journal/migration-restore.md.
+// leader, and holds only soft state. No step takes time in proportion to all bases, not even for a hash
+// table's growth, because the leader would lose its lease. See journal/migration-restore.md.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -39,6 +42,7 @@ class RestoredChunks {
   bool RecordChunks(DiskId disk, const std::vector<ChunkSummary>& chunks,
                     std::map<MemberId, HeldChunks>& members);
   Coroutine DescribeBase(FoundBase& found, Callback<void> done);
+  void RecordDescription(const FoundBase& found);
   Coroutine ListObjects(GroupId group, Callback<void> done);
 
   template <typename Request>
@@ -46,15 +50,19 @@ class RestoredChunks {
   // Runs `step` for each index below `count`, and ignores its failures.
   template <typename Step>
   auto AwaitLoop(size_t count, const Step& step);
-  auto AwaitRetryDelay();
+  auto AwaitDelay(Duration delay);
 
   SpeculativeState& state_;
   Transport& transport_;
   ClusterState& cluster_;
   ChunkInventory inventory_;
   std::set<CodeTableId> reserved_tables_;  // Those that have a FoundBase::is_orphan.
+  TimePoint next_page_time_;
+  absl::btree_set<BaseId> committed_bases_;  // Saves reads of the store during the listing.
   std::map<BaseId, FoundBase> bases_;
-  absl::flat_hash_map<std::pair<FileId, uint32_t>, Segment> segments_;
+  std::deque<FoundBase*> undescribed_bases_;
+  std::vector<const FoundBase*> table_bases_;  // The one with the largest ring for each table and code.
+  absl::btree_map<std::pair<FileId, uint32_t>, Segment> segments_;
   bool has_bases_ = false;
   bool has_objects_ = false;
   Lifetime lifetime_;

@@ -74,6 +74,14 @@ class ExpiryTest : public MigratedFileFixture {
     return backup;
   }
 
+  void WipeMembers(const ClusterMap& map, const GroupInfo& group) {
+    for (const GroupMember& member : group.members) {
+      const DiskInfo& disk = map.disks[member.disk.value];
+      cluster_->storage_hosts()[disk.server.value].Kill();
+      cluster_->storage_hosts()[disk.server.value].disks()[disk.slot].Wipe();
+    }
+  }
+
   WallTime GetModificationTime() {
     const File file = Open(AddUser(), /*is_writable=*/false);
     return Wait<FileAttributes>([&](auto done) { file->Stat({}, std::move(done)); })
@@ -346,11 +354,7 @@ TEST_F(ExpiryTest, OverwriteThatWasLostWithItsGroupGivesAnError) {
     return objects.size() == 1 && objects.front().object.segment == 1;
   });
   ASSERT_NE(group, map.groups.end());
-  for (const GroupMember& member : group->members) {
-    const DiskInfo& disk = map.disks[member.disk.value];
-    cluster_->storage_hosts()[disk.server.value].Kill();
-    cluster_->storage_hosts()[disk.server.value].disks()[disk.slot].Wipe();
-  }
+  WipeMembers(map, *group);
   users_.clear();
   ASSERT_OK(cluster_->RestoreMetadata(backup));
   const File file = Open(AddUser(), /*is_writable=*/false);
@@ -375,6 +379,24 @@ TEST_F(ExpiryTest, FileThatWasDeletedAfterTheBackupGivesAnError) {
   ASSERT_OK(cluster_->RestoreMetadata(backup));
   ASSERT_OK(cluster_->WaitUntilSettled());
   EXPECT_ERROR(Read(Open(AddUser(), /*is_writable=*/false), kMiB, 1000), ErrorCode::kCorrupt);
+}
+
+// J8, expected to fail.
+TEST_F(ExpiryTest, KnownIssueRestoreNeedsTheGroupThatKeepsTheRecord) {
+  const MemoryStoreImage backup = BackUp();
+  MigrateAndExpire();
+  const ClusterMap map = cluster_->GetStatus().value().map;
+  const auto group = std::ranges::find_if(map.groups, [&](const GroupInfo& info) {
+    return std::ranges::any_of(cluster_->ListObjects(map, info, info.members.front().disk).value(),
+                               [](const ObjectSummary& summary) { return summary.object.segment == 1; });
+  });
+  ASSERT_NE(group, map.groups.end());
+  WipeMembers(map, *group);
+  users_.clear();
+  ASSERT_OK(cluster_->RestoreMetadata(backup));
+  const Result<std::string> part = Read(Open(AddUser(), /*is_writable=*/false), kMiB, 1000);
+  EXPECT_TRUE(part ? *part == data_.substr(kMiB, 1000) : IsError(part, ErrorCode::kCorrupt));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(part.has_value()), "has_value");
 }
 
 // OTHER360, expected to fail.
