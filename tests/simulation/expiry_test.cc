@@ -317,17 +317,21 @@ TEST_F(ExpiryTest, MigrationOfAnAppendAfterTheBackupKeepsTheModificationTime) {
 
 // One of the objects keeps its record, so two units are tried.
 TEST_F(ExpiryTest, MigratedWriteBelowABaseChangesTheModificationTime) {
-  for (const uint64_t offset : {3 * kMiB, 3 * kMiB + kMinStripeUnit}) {
+  for (const uint64_t base_offset : {12 * kMiB, 12 * kMiB + kMinStripeUnit}) {
     StartCluster();
     const File file = Open(AddUser());
     const std::string unit = MakeData(kMinStripeUnit, 2);
     // The first write chooses the stripe unit. The base of an open file begins at its data.
-    ASSERT_OK(Write(file, 12 * kMiB, unit));
-    ASSERT_OK(Write(file, 12 * kMiB, MakeData(kMiB, 3)));
+    ASSERT_OK(Write(file, base_offset, unit));
     Migrate();
     Close(file);
     const MemoryStoreImage backup = BackUp();
     const WallTime modification_time = GetModificationTime();
+    const std::string key =
+        MakeKey(Table::kSegment, ListSegments("file").value().capability.file, uint64_t{1});
+    const StripeMap stripes(Decode<SegmentLayout>(backup.at(key)).value());
+    uint64_t offset = 3 * kMiB;
+    while (stripes.GetGroup(offset) != stripes.GetGroup(base_offset)) offset += kMinStripeUnit;
     const File writer = Open(AddUser());
     ASSERT_OK(Write(writer, offset, unit));
     Migrate();
