@@ -35,7 +35,7 @@ The leader logs a row for each base whose evictions have ended. Every 30 minutes
 - A raise starts an epoch, so the group's writes in progress are repeated. A group without new bases has none.
 - Each client then fetches a layout once more before it reads a gap or writes to one, in any file of that group. If the leader is down just then, that request waits. Overwrites and reads of stored data do not.
 - A restore takes a missing object for expired if its segment has a record and its bases reach as far. Only the tombstone, which lasts an hour, then reveals a deletion that has reached some groups but not the one that keeps the record.
-- If that group is lost, a backup from before the base does not find it.
+- If that group is lost, a restore finds the base only with the backup's digests ([J8](bugs/J8-restore-needs-group-with-record.md)).
 
 ## A refusal that was not final
 

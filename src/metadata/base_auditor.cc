@@ -51,6 +51,14 @@ bool IsAdoptable(const FoundBase& found, const SegmentBases& segment,
          ((HasOverlap(evictions, base.range) || HasOverlap(segment.bases, base.range)) && IsDecodable(found));
 }
 
+// For a base whose last eviction record may have been lost with its group. One from before the backup was
+// aborted, and may lack writes that the backup has.
+bool IsAdoptableWithoutRecord(const FoundBase& found, const FileAttributes& attributes) {
+  const std::optional<WallTime>& time = found.description.base.modification_time;
+  const bool is_marked_modified = attributes.modification_time == attributes.change_time;
+  return time && (*time >= attributes.modification_time || is_marked_modified) && IsDecodable(found);
+}
+
 // Takes the candidates from the newest down, and skips those below an eviction record or a taken one.
 std::vector<Candidate> SelectBases(std::vector<Candidate> candidates,
                                    const std::vector<EvictionRecord>& evictions) {
@@ -166,6 +174,8 @@ Coroutine BaseAuditor::AuditSegment(SegmentAudit audit, Callback<AuditedBases> d
   if (!map || !groups || !chunks_.has_bases())
     co_return done(MakeError(ErrorCode::kUnavailable,
                              "the disks have not been listed, or file {} has changed", audit.file));
+  if (!audit.is_migrated && chunks_.FindBases(audit.file, audit.index).empty())
+    co_return done(AuditedBases());
   for (const GroupId group : ListLayoutGroups(map->layout())) {
     if (std::ranges::count(*groups, group) == 0) groups->push_back(group);
   }
@@ -237,7 +247,9 @@ Result<AuditedBases> BaseAuditor::ApplyFindings(Transaction& transaction, Inode&
     const BaseRecord& base = found->description.base;
     const BaseState state = GetBaseState(transaction, base.id);
     if (base.id > floor && state != BaseState::kCommitted && state != BaseState::kDeleting &&
-        IsAdoptable(*found, restored, findings.evictions))
+        (IsAdoptable(*found, restored, findings.evictions) ||
+         (audit.may_have_lost_object && state == BaseState::kAbsent &&
+          IsAdoptableWithoutRecord(*found, inode.attributes))))
       candidates.push_back({base, found});
   }
   std::vector<Candidate> selected = SelectBases(std::move(candidates), findings.evictions);
@@ -282,9 +294,11 @@ Result<AuditedBases> BaseAuditor::ApplyFindings(Transaction& transaction, Inode&
   inode.lost_ranges = MergeRanges(std::move(inode.lost_ranges), /*max_gap=*/0, kMaxLostRangeCount);
   StoreSegment(transaction, inode, layout);
   StoreInode(transaction, inode);
-  AuditedBases audited;
-  for (const BaseRecord& base : layout.bases.bases)
+  AuditedBases audited{.have_chunks = !layout.bases.bases.empty()};
+  for (const BaseRecord& base : layout.bases.bases) {
     audited.data_end = std::max(audited.data_end, GetBaseDataEnd(base));
+    audited.have_chunks &= base.data_ranges.empty() || chunks_.HasChunk(base.id);
+  }
   return audited;
 }
 

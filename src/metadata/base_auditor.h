@@ -14,10 +14,14 @@ struct SegmentAudit {
   uint32_t index = 0;
   uint64_t generation = 0;           // Of the file. Nothing is changed in another.
   bool has_lost_generation = false;  // An object was sealed or truncated after the backup.
+  bool is_migrated = true;           // The backup has a base, or an object has an eviction record.
+  // An object has less data than at the backup, and no tombstone shows a deletion.
+  bool may_have_lost_object = false;
 };
 
 struct AuditedBases {
   uint64_t data_end = 0;
+  bool have_chunks = false;  // There is a base, and the disks have a chunk of each. A deletion removes those.
 };
 
 // Gives a restored file the modification time and mode that a write since the backup has given it.

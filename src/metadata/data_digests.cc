@@ -11,9 +11,8 @@ void DataDigest::AddObject(const ObjectSummary& summary) {
 }
 
 BackupObjectRecord BuildBackupObjectRecord(const ObjectSummary& summary) {
-  const bool is_intact = summary.damage == ObjectDamage::kNone;
-  return {is_intact ? summary.data_end : 0, summary.digest, summary.extent_digest,
-          is_intact ? summary.data_bytes : 0};
+  return {summary.damage == ObjectDamage::kNone ? summary.data_end : 0, summary.digest, summary.extent_digest,
+          summary.data_bytes};
 }
 
 Result<std::vector<ObjectSummary>> ListObjectsWithData(EventLoop& loop, Transport& transport,

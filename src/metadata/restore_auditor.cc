@@ -211,24 +211,34 @@ void RestoreAuditor::ContinueAudit(FileId file) {
 void RestoreAuditor::AuditBases(FileId file, Callback<void> done) {
   std::vector<std::pair<uint32_t, MigratedSegment>> segments;
   for (const auto& [index, segment] : std::exchange(audits_.at(file).step_segments, {})) {
-    // One object of each base never expires.
-    const bool may_have_expired = segment.has_evictions && bases_;
-    audits_.at(file).has_deleted_object |= segment.missing_data_end != 0 && !may_have_expired;
-    if ((segment.has_bases || segment.has_evictions) && bases_) segments.emplace_back(index, segment);
+    if (!bases_) {
+      audits_.at(file).has_deleted_object |= segment.missing_data_end != 0;
+    } else if (segment.has_bases || segment.has_evictions || segment.missing_data_end != 0) {
+      segments.emplace_back(index, segment);
+    }
   }
   const size_t count = segments.size();
   auto audit_segment = [this, file, segments = std::move(segments)](size_t position, Callback<void> next) {
     const auto& [index, segment] = segments[position];
-    bases_->AuditSegment(
-        {file, index, audits_.at(file).generation.value_or(0), segment.has_lost_generation},
-        [this, file, segment = segment, next = std::move(next)](const Result<AuditedBases>& bases) mutable {
-          if (!bases) return next(ForwardError(bases));
-          Audit& audit = audits_.at(file);
-          audit.base_data_end = std::max(audit.base_data_end, bases->data_end);
-          audit.has_deleted_object |= bases->data_end < segment.missing_data_end;
-          audit.digest += segment.digest_correction;
-          next({});
-        });
+    const bool may_have_lost_object =
+        segment.has_byte_counts && !segment.has_lost_generation && !audits_.at(file).has_tombstone;
+    bases_->AuditSegment({file, index, audits_.at(file).generation.value_or(0), segment.has_lost_generation,
+                          segment.has_bases || segment.has_evictions, may_have_lost_object},
+                         [this, file, segment = segment, may_have_lost_object,
+                          next = std::move(next)](const Result<AuditedBases>& bases) mutable {
+                           if (!bases) return next(ForwardError(bases));
+                           Audit& audit = audits_.at(file);
+                           audit.base_data_end = std::max(audit.base_data_end, bases->data_end);
+                           audit.has_deleted_object |= bases->data_end < segment.missing_data_end;
+                           // One object of each base never expires, but its group may be lost.
+                           const bool has_lost_object = may_have_lost_object && bases->have_chunks;
+                           audit.has_object |= has_lost_object;
+                           audit.has_deleted_object |=
+                               segment.missing_data_end != 0 && !segment.has_evictions && !has_lost_object;
+                           if (segment.has_bases || segment.has_evictions || has_lost_object)
+                             audit.digest += segment.digest_correction;
+                           next({});
+                         });
   };
   RunConcurrentLoop(count, kSegmentConcurrency, std::move(audit_segment), std::move(done));
 }
@@ -261,8 +271,10 @@ void RestoreAuditor::RecordObject(const Inode& inode, const SegmentLayout& layou
   // The backup's unfinished truncation may have removed all of its data, or a deletion the remainder.
   const bool was_truncated = inode.has_restored_truncation && backup.data_end > inode.attributes.size;
   MigratedSegment& segment = audit.step_segments[layout.index];
-  if (reply.data_end < backup.data_end && !is_lost && !was_truncated)
+  if (reply.data_end < backup.data_end && !is_lost && !was_truncated) {
     segment.missing_data_end = std::max(segment.missing_data_end, backup.data_end);
+    segment.has_byte_counts = backup.extent_digest && !inode.has_restored_truncation;
+  }
   const uint64_t digest = reply.data_end != 0 ? reply.digest : 0;
   const bool has_no_new_data = reply.data_bytes == 0 || backup.extent_digest == reply.extent_digest;
   if (has_no_new_data && reply.data_end <= backup.data_end && !is_lost &&

@@ -26,6 +26,8 @@ class RestoredChunks {
   bool has_bases() const { return has_bases_; }
   // Returns the bases that are not in the segment's layout, if the file awaited its audit.
   std::vector<const FoundBase*> FindBases(FileId file, uint32_t segment) const;
+  // For a base that is committed or found.
+  bool HasChunk(BaseId id) const { return committed_bases_.contains(id) || bases_.contains(id); }
   // Returns the groups that store data of a segment that has such bases, once all groups have been listed.
   std::optional<std::vector<GroupId>> FindGroupsWithData(FileId file, uint32_t segment) const;
 
@@ -58,7 +60,7 @@ class RestoredChunks {
   ChunkInventory inventory_;
   std::set<CodeTableId> reserved_tables_;  // Those that have a FoundBase::is_orphan.
   TimePoint next_page_time_;
-  absl::btree_set<BaseId> committed_bases_;  // Saves reads of the store during the listing.
+  absl::btree_set<BaseId> committed_bases_;  // Those that have a chunk.
   std::map<BaseId, FoundBase> bases_;
   std::deque<FoundBase*> undescribed_bases_;
   std::vector<const FoundBase*> table_bases_;  // The one with the largest ring for each table and code.

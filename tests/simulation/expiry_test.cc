@@ -385,22 +385,28 @@ TEST_F(ExpiryTest, FileThatWasDeletedAfterTheBackupGivesAnError) {
   EXPECT_ERROR(Read(Open(AddUser(), /*is_writable=*/false), kMiB, 1000), ErrorCode::kCorrupt);
 }
 
-// J8, expected to fail.
-TEST_F(ExpiryTest, KnownIssueRestoreNeedsTheGroupThatKeepsTheRecord) {
-  const MemoryStoreImage backup = BackUp();
-  MigrateAndExpire();
-  const ClusterMap map = cluster_->GetStatus().value().map;
-  const auto group = std::ranges::find_if(map.groups, [&](const GroupInfo& info) {
-    return std::ranges::any_of(cluster_->ListObjects(map, info, info.members.front().disk).value(),
-                               [](const ObjectSummary& summary) { return summary.object.segment == 1; });
-  });
-  ASSERT_NE(group, map.groups.end());
-  WipeMembers(map, *group);
-  users_.clear();
-  ASSERT_OK(cluster_->RestoreMetadata(backup));
-  const Result<std::string> part = Read(Open(AddUser(), /*is_writable=*/false), kMiB, 1000);
-  EXPECT_TRUE(part ? *part == data_.substr(kMiB, 1000) : IsError(part, ErrorCode::kCorrupt));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(part.has_value()), "has_value");
+TEST_F(ExpiryTest, RestoreFindsBasesWithoutTheGroupsThatKeepTheirRecords) {
+  for (const bool is_backup_later : {false, true}) {
+    SCOPED_TRACE(fmt::format("is_backup_later = {}", is_backup_later));
+    SetUp();
+    MemoryStoreImage backup = BackUp();
+    MigrateAndExpire();
+    if (is_backup_later) backup = BackUp();
+    const WallTime modification_time = GetModificationTime();
+    const ClusterMap map = cluster_->GetStatus().value().map;
+    std::vector<GroupInfo> groups = map.groups;
+    std::erase_if(groups, [&](const GroupInfo& group) {
+      return cluster_->ListObjects(map, group, group.members.front().disk).value().empty();
+    });
+    for (const GroupInfo& group : groups) WipeMembers(map, group);
+    users_.clear();
+    ASSERT_OK(cluster_->RestoreMetadata(backup));
+    const File file = Open(AddUser(), /*is_writable=*/false);
+    ExpectContents(file, data_);
+    RunFor(3min);  // Unadopted chunks are collected.
+    ExpectContents(file, data_);
+    EXPECT_EQ(GetModificationTime(), modification_time);
+  }
 }
 
 // OTHER360, expected to fail.
