@@ -311,6 +311,43 @@ TEST_F(MigrationRestoreTest, MigratedDataBelowALaterTruncationIsReadable) {
   }
 }
 
+TEST_F(MigrationRestoreTest, RandomCodesAndDrainsBetweenTheBackupAndTheRestore) {
+  constexpr std::array<ErasureCode, 4> kCodes{{{1, 1}, {2, 1}, {1, 2}, {2, 2}}};
+  const char* seed_count = std::getenv("FAIRFS_EVICTION_SEED_COUNT");
+  for (uint64_t seed = 1; seed <= (seed_count == nullptr ? 5 : std::stoull(seed_count)) && !HasFailure();
+       ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    StartCluster(seed);
+    Random& random = cluster_->random();
+    data_ = MakeData(3 * kMiB, seed);
+    PutFile(data_);
+    std::vector<MemoryStoreImage> backups{BackUp()};
+    uint32_t drained_count = 0;
+    for (int step = 0; step <= 16 && !HasFailure(); ++step) {
+      const uint64_t action = step == 16 ? 5 : random.DrawBelow(6);
+      if (action < 2) {
+        Overwrite(random.DrawBelow(2 * kMiB), random.DrawLogarithmic(1, kMiB), random.DrawBits());
+        Migrate();
+      }
+      if (action == 2) SetCode(kCodes.at(random.DrawBelow(kCodes.size())));
+      if (action == 3 && drained_count < 2) {
+        ASSERT_OK(cluster_->SetDiskMode(GetDisk(drained_count).id, DiskMode::kDraining));
+        TakeOutDrainedDisk(drained_count++);
+      }
+      if (action == 4) backups.push_back(BackUp());
+      if (action == 5) {
+        RestoreWithoutListing(backups[random.DrawBelow(backups.size())]);
+        dropped_type_.reset();
+        ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+        RunFor(random.DrawChance(0.5) ? 5s : 60s);
+      }
+    }
+    RunFor(60s);
+    cluster_->storage_hosts()[2 + random.DrawBelow(4)].CutPower();
+    ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+  }
+}
+
 TEST_F(MigrationRestoreTest, RandomChangesBetweenTheBackupAndTheRestore) {
   const char* seed_count = std::getenv("FAIRFS_EVICTION_SEED_COUNT");
   for (uint64_t seed = 1; seed <= (seed_count == nullptr ? 5 : std::stoull(seed_count)) && !HasFailure();
