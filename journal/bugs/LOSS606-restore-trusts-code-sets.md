@@ -15,7 +15,7 @@ answers no query of a base's liveness. Offline disks are given up whatever the o
 A table id that any chunk names is reserved with its code, even if the backup lacks the chunk's file. An id without chunks can serve another code, so a later backup's table
 gets the code of the chunks if it has none of its own. Any other mismatch stops the audit of that file, and with it the collection of chunks.
 
-**Tests.** `MigrationRestoreTest.{NoCodeTableIsCreatedBeforeTheChunksAreListed, TableIdOfLaterBackupServesAnotherCode, DiskWithChunksIsNotRemovedBeforeTheyAreListed, ChunksHaveLeftTheDisksOfTheBackup}`, and the scripts of the four ids.
+**Tests.** `MigrationRestoreTest.{NoCodeTableIsCreatedBeforeTheChunksAreListed, TableIdOfLaterBackupServesAnotherCode, DiskWithChunksIsNotRemovedBeforeTheyAreListed, ChunksHaveLeftTheDisksOfTheBackup}`, `RandomCodesAndDrainsBetweenTheBackupAndTheRestore`, `test_accepted_loss_names_the_disks_whose_chunks_are_unknown`, and the scripts of the four ids.
 
 **Cost.** `metadata attach` lasts as long as the listing, in which no chunk is repaired. The members of sets with committed chunks are incomplete until their disks have audited them.
 

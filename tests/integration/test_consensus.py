@@ -321,6 +321,21 @@ def test_accepted_loss_does_not_hide_a_dead_storage_server(start_cluster: StartC
     assert "storage server 2 does not answer" in list_problems(cluster)
 
 
+def test_accepted_loss_names_the_disks_whose_chunks_are_unknown(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--servers", 4)
+    cluster.run("pool", "set", "capacity", "--code", "2+2")
+    put_file(cluster, "file")
+    cluster.run("migrate", "/")
+    time.sleep(6)  # The metadata servers flush their directories every 5 s.
+    cluster.control("down")
+    control_daemons(cluster, "restart", etcd=[0], metadata=[0], server=[0, 1])
+    wait_until(lambda: ACCEPT_COMMAND in list_problems(cluster))
+    assert "has listed the chunks of disks" in cluster.run("metadata", "accept-loss").stdout
+    assert "has listed the chunks of disks" in list_problems(cluster)
+    cluster.run("metadata", "attach", "--force")
+    assert "has listed the chunks of disks" not in list_problems(cluster)
+
+
 def stop_and_erase_two_members(cluster: Cluster) -> None:
     time.sleep(6)  # The metadata servers flush their directories every 5 s.
     cluster.control("down")
