@@ -195,6 +195,8 @@ TEST_F(LeaderWitnessTest, ClientDoesNotRelyOnServersThatHaveMissedARestore) {
   ASSERT_OK(LockFile(*holder));
   ASSERT_OK(Write(*holder, 0, "data"));
   PartitionHosts({"third", "storage3", "storage4", "storage5", "storage6"});
+  // Until they are given up, the offline disks may hold unknown chunks, and cannot be removed.
+  ASSERT_OK(Call(second, AttachGroupsRequest()));
   for (uint32_t index = 3; index < 7; ++index)
     ASSERT_OK(Call(second, SetDiskModeRequest{.disk = DiskId{index}, .mode = DiskMode::kRemoved}));
   WaitForLock(*other);

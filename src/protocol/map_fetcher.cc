@@ -67,6 +67,8 @@ void MapFetcher::RequestPage(const Address& address) {
   if (std::exchange(page_source_, address) != address) pages_ = {};
   FetchMapRequest request{map_.version, pages_.cursor(), job_table_.version, announcement_};
   if (is_speculative_) request.expected.map_version = UINT64_MAX;
+  // Otherwise the shards of different servers could keep each other fetching.
+  if (address != source_) request.expected = {};
   const Duration timeout = address == source_
                                ? kSourceTimeout
                                : timeout_ * (1 << std::min(failure_count_, kMaxTimeoutDoublingCount));
@@ -79,11 +81,16 @@ void MapFetcher::RequestPage(const Address& address) {
 
 void MapFetcher::HandlePage(const Address& address, Result<WithPayload<FetchMapReply>> reply) {
   if (!reply && address == source_) return RequestPage(leader_);
-  if (!reply) {
+  if (!reply && address == leader_) {
     ++failure_count_;
-    return FinishFetch(/*has_progress=*/false);
+    // The leader's small replies arrive, so the path from it may drop only large packets.
+    const DiskInfo* disk = IsBehind() && !map_.disks.empty()
+                               ? &map_.disks[executor_.GenerateRandom() % map_.disks.size()]
+                               : nullptr;
+    if (disk != nullptr && disk->is_up && disk->address != source_) return RequestPage(disk->address);
   }
-  failure_count_ = 0;
+  if (!reply) return FinishFetch(/*has_progress=*/false);
+  if (address == leader_ || reply->body.page.changes.version >= announcement_.map_version) failure_count_ = 0;
   auto& [page, job_table] = reply->body;
   if (DetectReplacedMetadata(page.changes.version, page.file_system))
     return FinishFetch(/*has_progress=*/false);

@@ -105,12 +105,12 @@ class Activation : public std::enable_shared_from_this<Activation> {
     switch (step) {
       case Step::kFence:
         return SendRequest(transport, group_->GetAddress(peer), FenceRequest{group_->MakeTarget(peer)},
-                           kFenceTimeout, std::move(finish));
+                           group_->disk.ExtendTimeout(peer, kFenceTimeout), std::move(finish));
       case Step::kMergeIntoPrimary:
         return RunCatchUp(group_, peer, CatchUpMode::kMerge, std::move(finish));
       case Step::kMergeIntoMembers:
         return SendRequest(transport, group_->GetAddress(peer), MergeRequest{group_->MakeTarget(peer)},
-                           kMergeTimeout, std::move(finish));
+                           group_->disk.ExtendTimeout(peer, kMergeTimeout), std::move(finish));
     }
   }
 

@@ -105,8 +105,10 @@ void DiskMonitor::SuspendUnreachableDisks(const ClusterMap& map) {
     for (const SilentPeer& peer : FindReport(disk)->silent_peers) {
       const DiskInfo* other = map.FindDisk(peer.disk);
       if (peer.silence < kSuspectSilence || !is_reporting(other)) continue;
-      // The silence of a peer that has just restarted or resumed is over, but has not been reported as over.
-      if (clock_ - FindObservation(*other)->return_time < kReturnGraceTime) continue;
+      // If either end has just restarted or resumed, the silence is over, but has not been reported as over.
+      if (clock_ - std::max(FindObservation(disk)->return_time, FindObservation(*other)->return_time) <
+          kReturnGraceTime)
+        continue;
       const auto& reverse = FindReport(*other)->silent_peers;
       const auto is_mutual = [&](const SilentPeer& entry) {
         return entry.disk == disk.id && entry.silence >= kSuspectSilence;
@@ -167,9 +169,9 @@ uint64_t DiskMonitor::GetFreeBytes(const DiskInfo& disk) const {
 bool DiskMonitor::IsUp(const DiskInfo& disk) const {
   const Observation* observation = FindObservation(disk);
   if (observation == nullptr) return disk.is_up && clock_ < kLeaderDiscoveryTime;
-  const Duration timeout =
-      (observation->refusal_time > observation->report_time ? kRefusedFailureTimeout : kFailureTimeout) +
-      observation->latency_allowance;
+  const Duration timeout = observation->refusal_time > observation->report_time
+                               ? kRefusedFailureTimeout
+                               : kFailureTimeout + observation->latency_allowance;
   return observation->report.failure.empty() && clock_ - observation->report_time < timeout &&
          clock_ >= observation->suspension_end;
 }

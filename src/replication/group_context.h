@@ -7,6 +7,7 @@
 
 #include "common/executor.h"
 #include "protocol/cluster_map.h"
+#include "protocol/cluster_messages.h"
 #include "replication/flash_shares.h"
 #include "replication/growth_tracker.h"
 #include "replication/lost_page.h"
@@ -36,6 +37,13 @@ struct DiskContext {
   // Peers that have not answered a large request. Until these times their lease requests are large too, so a
   // path that drops only large packets counts as a broken link.
   std::map<DiskId, TimePoint> padding_end_times;
+  std::map<DiskId, Duration> peer_latencies;  // Of the last answered lease request.
+
+  // Returns `timeout`, or more while the link to `peer` has a long queue.
+  Duration ExtendTimeout(DiskId peer, Duration timeout) const {
+    const auto latency = peer_latencies.find(peer);
+    return latency == peer_latencies.end() ? timeout : timeout + ComputeLatencyAllowance(latency->second);
+  }
   std::map<GroupId, CopyHistory> copy_histories;
   // For each group and epoch, the lowest sequence that may have been in progress when the epoch ended; see
   // UncommittedCopier.

@@ -18,6 +18,7 @@
 namespace fairfs {
 namespace {
 
+constexpr size_t kMaxLeaseWaiterCount = 4096;
 constexpr Duration kBackfillRetryDelay = 200ms;
 constexpr Duration kVerificationRetryDelay = 2s;
 // For this long, writes wait for the activation. A refused write would send its payload again and again.
@@ -114,6 +115,7 @@ void GroupReplica::Retire() {
   }
   if (pipeline_) pipeline_->AbandonWrites();
   ReleaseEarlyWrites();
+  ResumeLeaseWaiters();
 }
 
 void GroupReplica::ReleaseEarlyWrites() {
@@ -188,14 +190,33 @@ Result<void> GroupReplica::CheckActivePrimary() const {
                    group_->info.id);
 }
 
-Result<void> GroupReplica::CheckReadable(const ObjectTarget& target) const {
+Result<void> GroupReplica::CheckReadable(const ObjectTarget& target, WaitStart wait_start) const {
   FAIRFS_RETURN_IF_ERROR(group_->IsSynced() ? CheckActive() : CheckActivePrimary());
-  if (!leases_.HasAllLeases(group_->info, group_->disk.disk, group_->disk.executor.GetTime())) {
+  if (!leases_.HasAllLeases(group_->info, group_->disk.disk,
+                            wait_start.value_or(group_->disk.executor.GetTime()))) {
     return MakeError(ErrorCode::kUnavailable, "disk {} has no read lease for group {}", group_->disk.disk,
                      group_->info.id);
   }
   return pipeline_ ? pipeline_->CheckGeneration(target)
                    : CheckStoredGeneration(group_->disk.GetStore(), target);
+}
+
+bool GroupReplica::ShouldWaitForLease() const {
+  const TimePoint now = group_->disk.executor.GetTime();
+  return !leases_.HasAllLeases(group_->info, group_->disk.disk, now) && !group_->is_retired &&
+         lease_waiters_.size() < kMaxLeaseWaiterCount &&
+         leases_.AreLeasesArriving(group_->info, group_->disk.disk, now);
+}
+
+void GroupReplica::ResumeLeaseWaiters() {
+  while (!lease_waiters_.empty() &&
+         (leases_.HasAllLeases(group_->info, group_->disk.disk, lease_waiters_.front().first) ||
+          group_->is_retired ||
+          !leases_.AreLeasesArriving(group_->info, group_->disk.disk, group_->disk.executor.GetTime()))) {
+    auto [start_time, resume] = std::move(lease_waiters_.front());
+    lease_waiters_.pop_front();
+    resume(start_time);
+  }
 }
 
 void GroupReplica::Write(WriteRequest request, Buffer payload, Callback<WriteReply> done) {
@@ -273,9 +294,17 @@ bool GroupReplica::IsStale(const ObjectTarget& target) const {
   return summary && summary->generation > target.generation;
 }
 
-Result<DataEndReply> GroupReplica::GetDataEnd(const ObjectTarget& target) const {
+void GroupReplica::GetDataEnd(const ObjectTarget& target, Callback<DataEndReply> done) {
+  if (!ShouldWaitForLease()) return done(BuildDataEndReply(target, std::nullopt));
+  lease_waiters_.emplace_back(group_->disk.executor.GetTime(),
+                              [this, target, done = std::move(done)](WaitStart wait_start) mutable {
+                                done(BuildDataEndReply(target, wait_start));
+                              });
+}
+
+Result<DataEndReply> GroupReplica::BuildDataEndReply(const ObjectTarget& target, WaitStart wait_start) const {
   FAIRFS_RETURN_IF_ERROR(CheckActivePrimary());
-  FAIRFS_RETURN_IF_ERROR(CheckReadable(target));
+  FAIRFS_RETURN_IF_ERROR(CheckReadable(target, wait_start));
   const uint64_t data_end = pipeline_->GetCommittedDataEnd(target.object);
   if (copier_) FAIRFS_RETURN_IF_ERROR(copier_->CheckDataEnd(target.object, data_end));
   const std::optional<ObjectSummary> summary = group_->disk.GetStore().FindObject(target.object);
@@ -316,13 +345,23 @@ void GroupReplica::Read(const ReadRequest& request, ReplyCallback<ReadRequest> d
   StartRead(request, /*is_repaired=*/false, std::move(done));
 }
 
-void GroupReplica::StartRead(const ReadRequest& request, bool is_repaired, ReplyCallback<ReadRequest> done) {
+void GroupReplica::StartRead(const ReadRequest& request, bool is_repaired, ReplyCallback<ReadRequest> done,
+                             WaitStart wait_start) {
   PlanClientRead(
       group_->disk, request.tag.job, request.target.object, {request.offset, request.offset + request.length},
-      [this, self = shared_from_this(), request, is_repaired,
+      [this, self = shared_from_this(), request, is_repaired, wait_start,
        done = std::move(done)](Result<ReadPlan> plan) mutable {
+        if (!wait_start && ShouldWaitForLease()) {
+          lease_waiters_.emplace_back(
+              group_->disk.executor.GetTime(),
+              [this, request, is_repaired, done = std::move(done)](WaitStart start) mutable {
+                if (group_->is_retired) return done(group_->MakeRetiredError());
+                StartRead(request, is_repaired, std::move(done), start);
+              });
+          return;
+        }
         // The snapshot is the linearization point, so the lease is checked after it is taken.
-        const Result<void> checked = CheckReadable(request.target);
+        const Result<void> checked = CheckReadable(request.target, wait_start);
         // Stored data is current in every generation; only the meaning of a hole depends on the
         // layout.
         if (!checked && !(checked.error().code == ErrorCode::kStaleGeneration && plan &&

@@ -1,6 +1,7 @@
 // One disk's part in one epoch of one group.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 
@@ -51,7 +52,7 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   void LocateExtents(const LocateExtentsRequest& request, Callback<LocateExtentsReply> done);
   // `request` must be valid for ComputePayloadLength.
   void ReadExtents(const ReadExtentsRequest& request, ReplyCallback<ReadExtentsRequest> done);
-  Result<DataEndReply> GetDataEnd(const ObjectTarget& target) const;
+  void GetDataEnd(const ObjectTarget& target, Callback<DataEndReply> done);
 
   void Replicate(ReplicateRequest request, Buffer payload, Callback<EmptyReply> done);
   Coroutine StoreEviction(EvictExtentsRecord record, Callback<EmptyReply> done);
@@ -65,15 +66,24 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   void RecordCommittedVersions();
 
   LeaseEntry BuildLeaseEntry() const;
+  // Call after each new lease, and periodically.
+  void ResumeLeaseWaiters();
   void HandleCommitNotice(uint64_t committed_below);
   void SetStandingBudget(DiskId member, uint64_t standing_budget);
 
  private:
+  // The time at which a request began to wait for a lease, if it has.
+  using WaitStart = std::optional<TimePoint>;
+
   void ReleaseEarlyWrites();
   void RecordCompleteEpoch();
   Result<void> CheckActive() const;
   Result<void> CheckActivePrimary() const;
-  Result<void> CheckReadable(const ObjectTarget& target) const;
+  // A lease that ended after `wait_start` suffices: the request can take effect just before the first write
+  // of a later epoch, when this replica had the same committed data. So reads work at any round trip time.
+  Result<void> CheckReadable(const ObjectTarget& target, WaitStart wait_start = std::nullopt) const;
+  bool ShouldWaitForLease() const;
+  Result<DataEndReply> BuildDataEndReply(const ObjectTarget& target, WaitStart wait_start) const;
   uint64_t GetObjectGeneration(const ObjectId& object) const;
   // True if the object predates a restore, and has been neither truncated nor sealed since.
   bool IsFromBeforeRestore(const ObjectId& object) const;
@@ -85,7 +95,8 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   std::optional<uint64_t> FindCommittedDataEnd(const ObjectId& object) const;
   // Returns a plan whose result is the concatenated data of the request's ranges.
   Result<ReadPlan> PlanCommittedRanges(const ReadExtentsRequest& request) const;
-  void StartRead(const ReadRequest& request, bool is_repaired, ReplyCallback<ReadRequest> done);
+  void StartRead(const ReadRequest& request, bool is_repaired, ReplyCallback<ReadRequest> done,
+                 WaitStart wait_start = std::nullopt);
   void ServePlan(const ReadRequest& request, ReadPlan plan, bool is_repaired,
                  ReplyCallback<ReadRequest> done);
   void RepairAndRead(const ReadRequest& request, ReplyCallback<ReadRequest> done);
@@ -106,6 +117,7 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   LeaseTable& leases_;
   Task on_active_;
   std::optional<std::vector<Task>> early_writes_;  // Set while writes wait for the activation.
+  std::deque<std::pair<TimePoint, absl::AnyInvocable<void(WaitStart)>>> lease_waiters_;
   bool is_fenced_ = false;
   bool is_slower_replica_ = false;           // This disk is slow, and another synced member is not.
   std::optional<uint32_t> replica_index_;    // Among the synced members, if there are several.

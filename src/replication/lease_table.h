@@ -22,8 +22,11 @@ class LeaseTable {
   explicit LeaseTable(TimePoint start_time) : inherited_expiry_time_(start_time + kReplicaGrantDuration) {}
 
   // `send_time` is when the lease was requested, so the lease expires before the grant does.
-  void RecordLease(GroupEpoch group, DiskId grantor, TimePoint send_time);
-  bool HasAllLeases(const GroupInfo& group, DiskId holder, TimePoint now) const;
+  void RecordLease(GroupEpoch group, DiskId grantor, TimePoint send_time, TimePoint now);
+  // True if no later epoch has committed a write before `time`, which may be in the past.
+  bool HasAllLeases(const GroupInfo& group, DiskId holder, TimePoint time) const;
+  // True if every other member still grants leases, even if they expire before their successors arrive.
+  bool AreLeasesArriving(const GroupInfo& group, DiskId holder, TimePoint now) const;
 
   void RecordGrant(GroupId group, DiskId holder, TimePoint now);
   // Call once `holder` is known to have left the epoch in which it was granted a lease.
@@ -35,8 +38,17 @@ class LeaseTable {
  private:
   using Key = std::pair<GroupId, DiskId>;
 
+  struct Lease {
+    Epoch epoch;
+    TimePoint expiry_time;
+    TimePoint receive_time;
+  };
+
+  template <typename Predicate>
+  bool DoAllLeasesMatch(const GroupInfo& group, DiskId holder, Predicate predicate) const;
+
   const TimePoint inherited_expiry_time_;
-  std::map<Key, std::pair<Epoch, TimePoint>> leases_;
+  std::map<Key, Lease> leases_;
   std::map<Key, TimePoint> grants_;
 };
 

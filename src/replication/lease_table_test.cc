@@ -11,14 +11,14 @@ const GroupInfo kGroup{.id = GroupId{3}, .epoch = Epoch{2}, .members = {{DiskId{
 TEST(LeaseTableTest, LeaseExpiresRelativeToSendTime) {
   LeaseTable leases(kStart);
   EXPECT_FALSE(leases.HasAllLeases(kGroup, DiskId{0}, kStart));
-  leases.RecordLease({kGroup.id, kGroup.epoch}, DiskId{1}, kStart);
+  leases.RecordLease({kGroup.id, kGroup.epoch}, DiskId{1}, kStart, kStart);
   EXPECT_TRUE(leases.HasAllLeases(kGroup, DiskId{0}, kStart + kReplicaLeaseDuration - 1ns));
   EXPECT_FALSE(leases.HasAllLeases(kGroup, DiskId{0}, kStart + kReplicaLeaseDuration));
 }
 
 TEST(LeaseTableTest, LeaseOfEarlierEpochDoesNotCount) {
   LeaseTable leases(kStart);
-  leases.RecordLease({kGroup.id, Epoch{1}}, DiskId{1}, kStart);
+  leases.RecordLease({kGroup.id, Epoch{1}}, DiskId{1}, kStart, kStart);
   EXPECT_FALSE(leases.HasAllLeases(kGroup, DiskId{0}, kStart));
 }
 

@@ -18,7 +18,10 @@ ReplicaSet::ReplicaSet(DiskContext context, uint64_t incarnation, TimePoint star
   disk_.run_clock = ReplicaRunClock(disk_.map.disks.at(disk_.disk.value).server);
   disk_.executor.SchedulePeriodically(kReplicaLeaseRenewalInterval, [this] {
     RenewLeases(/*is_periodic=*/true);
-    for (const auto& [group, replica] : replicas_) replica->RecordCommittedVersions();
+    for (const auto& [group, replica] : replicas_) {
+      replica->RecordCommittedVersions();
+      replica->ResumeLeaseWaiters();
+    }
     DropObsoleteGroups();
   });
   HandleMapChange();
@@ -153,11 +156,14 @@ void ReplicaSet::RenewLeases(bool is_periodic) {
 
 void ReplicaSet::HandleLeaseReply(DiskId peer, TimePoint send_time, const LeaseReply& reply) {
   unanswered_renewal_counts_.erase(peer);
-  if (disk_.executor.GetTime() - send_time >= kReplicaLeaseDuration) return;
+  const TimePoint now = disk_.executor.GetTime();
+  disk_.peer_latencies[peer] = now - send_time;
   for (const GroupEpoch& granted : reply.granted) {
-    leases_.RecordLease(granted, peer, send_time);
-    if (const auto replica = FindReplica(granted.group, granted.epoch))
-      (*replica)->SetStandingBudget(peer, reply.standing_budget);
+    leases_.RecordLease(granted, peer, send_time, now);
+    const auto replica = FindReplica(granted.group, granted.epoch);
+    if (!replica) continue;
+    if (now - send_time < kReplicaLeaseDuration) (*replica)->SetStandingBudget(peer, reply.standing_budget);
+    (*replica)->ResumeLeaseWaiters();
   }
 }
 

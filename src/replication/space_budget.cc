@@ -129,8 +129,8 @@ void SpaceBudget::SendReservation(Member& member) {
     FailUncoveredWaiters(member, {.free_bytes = kUnknownSize});
   };
   if (member.disk != group_->disk.disk) {
-    return SendRequest(group_->disk.transport, group_->GetAddress(member.disk), request, kReserveTimeout,
-                       std::move(handle_reply));
+    return SendRequest(group_->disk.transport, group_->GetAddress(member.disk), request,
+                       group_->disk.ExtendTimeout(member.disk, kReserveTimeout), std::move(handle_reply));
   }
   group_->disk.executor.Post([group = group_, request, handle_reply = std::move(handle_reply)] {
     if (!group->is_retired) handle_reply(group->disk.ReserveSpace(request));

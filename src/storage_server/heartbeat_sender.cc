@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace fairfs {
+namespace {
+
+constexpr Duration kLeaderSilenceTimeout = 3 * kHeartbeatInterval;
+
+}  // namespace
 
 void HeartbeatSender::Start(HeartbeatRequest identity) {
   identity_ = std::move(identity);
@@ -11,7 +16,7 @@ void HeartbeatSender::Start(HeartbeatRequest identity) {
 }
 
 Duration HeartbeatSender::GetSilenceTimeout() const {
-  return 3 * kHeartbeatInterval + ComputeLatencyAllowance(contact_.receive_time - contact_.send_time);
+  return kLeaderSilenceTimeout + ComputeLatencyAllowance(std::ranges::min(latencies_));
 }
 
 void HeartbeatSender::SendHeartbeat() {
@@ -23,8 +28,8 @@ void HeartbeatSender::SendHeartbeat() {
   request.leader_clock = leader_clock_.reading();
   request.fence_clock = write_fence_.GetDrainedClock();
   request.suspension_version = suspensions_.version;
-  request.latency = contact_.receive_time - contact_.send_time;
-  const bool is_searching = contact_.address.empty() || now - contact_.receive_time > GetSilenceTimeout();
+  request.latency = std::ranges::min(latencies_);
+  const bool is_searching = contact_.address.empty() || now - contact_.receive_time > kLeaderSilenceTimeout;
   for (const Address& address : is_searching ? leader_.addresses() : std::vector{contact_.address}) {
     if (is_searching) transport_.ReconnectIfSilent(address, Lane::kControl, GetSilenceTimeout());
     SendRequest(
@@ -46,7 +51,14 @@ void HeartbeatSender::HandleReply(const Address& address, TimePoint send_time, H
           : send_time < contact_.receive_time) {
     return;
   }
-  contact_ = {address, reply.leader_clock, send_time, executor_.GetTime()};
+  const TimePoint now = executor_.GetTime();
+  // The replies that a lost packet has held back arrive together, and are one sample.
+  if (now - sample_time_ >= kHeartbeatInterval / 2) {
+    std::shift_right(latencies_.begin(), latencies_.end(), 1);
+    sample_time_ = now;
+  }
+  latencies_.front() = now - send_time;
+  contact_ = {address, reply.leader_clock, send_time, now};
   leader_.AddAddresses(reply.metadata_addresses);
   leader_.SetLeader(address);
   map_fetcher_.HandleAnnouncement(address, reply.announcement, GetSilenceTimeout());

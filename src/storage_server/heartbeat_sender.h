@@ -1,6 +1,7 @@
 // A shard's connection to the metadata leader.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "common/executor.h"
@@ -70,6 +71,9 @@ class HeartbeatSender final : private MapFetcher::Listener {
   Listener& listener_;
   MapFetcher map_fetcher_;
   LeaderContact contact_;
+  // Of the last replies. A queue delays all of them, and a lost packet only some.
+  std::array<Duration, 4> latencies_{};
+  TimePoint sample_time_;
   SuspensionList suspensions_;
   TimePoint suspensions_time_;  // When the last heartbeat that confirmed `suspensions_` was sent.
   HeartbeatRequest identity_;

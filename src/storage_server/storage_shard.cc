@@ -349,9 +349,12 @@ void StorageShard::RegisterClientHandlers() {
       });
   RegisterGroupHandler<DataEndRequest>(
       [this](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
-        Result<DataEndReply> reply = replica.GetDataEnd(request.target);
-        if (reply) reply->pending_append_end = pending_appends_.GetMaxEnd(request.target.object.file);
-        OmitPayload(std::move(done))(std::move(reply));
+        replica.GetDataEnd(request.target,
+                           [this, file = request.target.object.file,
+                            done = OmitPayload(std::move(done))](Result<DataEndReply> reply) mutable {
+                             if (reply) reply->pending_append_end = pending_appends_.GetMaxEnd(file);
+                             done(std::move(reply));
+                           });
       });
   RegisterGroupHandler<TruncateObjectsRequest>(
       [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {

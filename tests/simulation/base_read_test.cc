@@ -51,6 +51,29 @@ class BaseReadTest : public MigratedFileFixture {
     return max_latency;
   }
 
+  // Reads a new file in a new cluster, and returns the number of bytes that were requested from chunks.
+  uint64_t StreamWithLostMember(size_t member_index, bool is_source_lost) {
+    StartWithMigratedFile();
+    const ClusterMap map = cluster_->GetStatus().value().map;
+    FindMemberHosts(member_index + 1).back()->Kill();
+    RunFor(3s);
+    // A read of the client asks for at most kReadSize bytes, so a longer request belongs to a run.
+    size_t run_request_count = 0;
+    uint64_t requested_bytes = 0;
+    cluster_->network().InterceptOutgoing([&](const InterceptedCall& call) {
+      if (call.request.type != ReadChunkRequest::kType || !call.host.starts_with("user")) return;
+      const auto request = DecodeMessage<ReadChunkRequest>(call.request.body).value();
+      requested_bytes += request.length;
+      if (request.length > kReadSize && run_request_count++ == 0 && is_source_lost)
+        cluster_->storage_hosts()[map.FindDisk(request.disk)->server.value].SetPaused(true);
+    });
+    EXPECT_LT(ReadSequentially(Open(AddUser(), /*is_writable=*/false)), is_source_lost ? 5s : 200ms);
+    EXPECT_GT(run_request_count, 0);
+    users_.clear();
+    cluster_.reset();
+    return requested_bytes;
+  }
+
   // Damages the block at `offset` of the file on the first `count` hard disks that have its bytes.
   void CorruptCopies(uint64_t offset, size_t count, size_t skipped_count = 0) {
     for (StorageHost& host : cluster_->storage_hosts()) {
@@ -120,32 +143,17 @@ TEST_F(BaseReadTest, LostBlockFailsOnlyItsOwnReadsAndOnlyUntilItIsOverwritten) {
 }
 
 TEST_F(BaseReadTest, StreamDecodesALostCellInOneRunAndSurvivesTheLossOfItsSource) {
-  for (const auto& [is_source_lost, member_count] : {std::pair{false, 1}, {false, 2}, {true, 1}, {true, 2}}) {
-    StartWithMigratedFile();
-    const ClusterMap map = cluster_->GetStatus().value().map;
-    FindMemberHosts(member_count).back()->Kill();
-    RunFor(3s);
-    // A read of the client asks for at most kReadSize bytes, so a longer request belongs to a run.
-    size_t run_request_count = 0;
-    uint64_t requested_bytes = 0;
-    std::tuple<TimePoint, ChunkId, uint64_t, uint32_t> last_request;
-    cluster_->network().InterceptOutgoing([&, is_source_lost = is_source_lost](const InterceptedCall& call) {
-      if (call.request.type != ReadChunkRequest::kType || !call.host.starts_with("user")) return;
-      const auto request = DecodeMessage<ReadChunkRequest>(call.request.body).value();
-      // A read that passes from an intact cell into the lost one asks for its first part also as a source.
-      const std::tuple key(call.executor.GetTime(), request.chunk, request.offset, request.length);
-      if (std::exchange(last_request, key) != key || request.length >= kReadSize)
-        requested_bytes += request.length;
-      if (request.length > kReadSize && run_request_count++ == 0 && is_source_lost)
-        cluster_->storage_hosts()[map.FindDisk(request.disk)->server.value].SetPaused(true);
-    });
-    EXPECT_LT(ReadSequentially(Open(AddUser(), /*is_writable=*/false)), is_source_lost ? 5s : 200ms);
-    EXPECT_GT(run_request_count, 0);
-    // Each cell is read once, except in the first stripe, where the stream is not known yet.
-    EXPECT_TRUE(is_source_lost || requested_bytes <= kFileSize + 256 * kKiB) << requested_bytes;
-    users_.clear();
-    cluster_.reset();
-  }
+  // Each cell is read once, except in the first stripe, where the stream is not known yet.
+  EXPECT_LE(StreamWithLostMember(/*member_index=*/0, /*is_source_lost=*/false), kFileSize + 256 * kKiB);
+  for (const size_t member_index : {0, 1}) StreamWithLostMember(member_index, /*is_source_lost=*/true);
+}
+
+// OTHER702: a read that passes from an intact cell into the lost one asks for its first part also as a
+// source.
+TEST_F(BaseReadTest, KnownIssueStreamReadsTheEndOfACellTwice) {
+  const uint64_t requested_bytes = StreamWithLostMember(/*member_index=*/1, /*is_source_lost=*/false);
+  EXPECT_GT(requested_bytes, kFileSize + 256 * kKiB);
+  EXPECT_LE(requested_bytes, kFileSize + 256 * kKiB + 3 * kReadSize);
 }
 
 TEST_F(BaseReadTest, UnalignedStreamsOfAWideCodeDecodeRightWithTwoServersDown) {

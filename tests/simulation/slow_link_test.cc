@@ -182,6 +182,41 @@ TEST_F(LongQueueTest, LateRepliesCauseNoFailover) {
   ExpectData(0, first_write_);
 }
 
+TEST_F(LongQueueTest, ReadsAndWritesContinueAlthoughEveryLeaseArrivesExpired) {
+  StartCluster();
+  FillQueues(500ms);
+  for (uint32_t round = 0; round < 12; ++round) {
+    const OperationId write = Run(round % 3, MakeWrite(), 10s).id;
+    EXPECT_THAT(Run((round + 1) % 3, MakeRead(), 10s).runs, testing::ElementsAre(DataRun{0, kLength, write}));
+  }
+}
+
+TEST_F(LongQueueTest, ReplacedMemberReturnsNoOldDataWithALateLease) {
+  StartCluster();
+  FillQueues(500ms);
+  CutLinks(*primary_, [&](const SimulatedHost& peer) { return &peer != &GetClient(1); });
+  std::vector<OperationId> reads;
+  const OperationId write = Submit(0, MakeWrite());
+  for (int round = 0; round < 150; ++round) {
+    reads.push_back(Submit(1, MakeRead()));
+    RunFor(100ms);
+  }
+  ASSERT_TRUE(ExpectSuccess(write).IsSuccessful());
+  HealNetwork();
+  for (const OperationId read : reads) ExpectSuccess(read);  // TearDown checks what they have returned.
+}
+
+TEST_F(LongQueueTest, ServerThatGetsNoMapFromTheLeaderAsksAnotherServer) {
+  StartCluster();
+  cluster_->network().AddDeliveryFilter([this](const Envelope& envelope, Delivery& delivery) {
+    delivery.is_dropped |= envelope.type == FetchMapRequest::kType &&
+                           envelope.source.starts_with("metadata") &&
+                           envelope.destination == secondary_->name();
+  });
+  primary_->Kill();
+  ExpectData(1, Run(0, MakeWrite(), 15s).id);
+}
+
 TEST_F(LongQueueTest, FailoverIsPromptAgainOnceTheQueuesAreEmpty) {
   StartCluster();
   FillQueues(1s);
