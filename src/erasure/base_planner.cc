@@ -38,7 +38,34 @@ CodeSetSelection SelectSets(const CodeSetTable& table, uint32_t first_set, uint6
   return sets;
 }
 
+uint64_t ComputeChunkBytes(uint64_t data_bytes, ErasureCode code, uint64_t cell_size) {
+  const uint64_t stripe_size = cell_size * code.data_count;
+  return data_bytes + code.parity_count * (data_bytes / stripe_size * cell_size +
+                                           std::min(data_bytes % stripe_size, cell_size));
+}
+
+uint64_t CountDataBytes(const BaseRecord& base, uint64_t first_offset = 0) {
+  uint64_t byte_count = 0;
+  for (const auto& [begin, end] : base.data_ranges) byte_count += end - std::clamp(first_offset, begin, end);
+  return byte_count;
+}
+
 }  // namespace
+
+uint64_t EstimateChunkBytes(uint64_t data_bytes, ErasureCode code, const BaseGeometry& geometry) {
+  return ComputeChunkBytes(data_bytes, code, ChooseCellSize(data_bytes, code, geometry));
+}
+
+uint64_t CountChunkBytes(const BaseRecord& base) {
+  return ComputeChunkBytes(CountDataBytes(base), base.code, base.cell_size);
+}
+
+uint64_t CountTruncatedBytes(const BaseRecord& base) { return CountDataBytes(base, base.end); }
+
+bool IsHeavilyTruncated(const BaseRecord& base) {
+  const uint64_t truncated_bytes = CountTruncatedBytes(base);
+  return truncated_bytes != 0 && 4 * truncated_bytes >= CountDataBytes(base);
+}
 
 Result<BaseRecord> PlanBase(const CodeSetTable& table, BaseRequest request,
                             absl::FunctionRef<bool(DiskId)> is_disk_usable, const BaseGeometry& geometry,
@@ -54,8 +81,7 @@ Result<BaseRecord> PlanBase(const CodeSetTable& table, BaseRequest request,
   base.has_exact_holes = request.has_exact_holes && base.data_ranges.size() <= kMaxDataRangeCount;
   if (base.data_ranges.size() > kMaxDataRangeCount)
     base.data_ranges = MergeRanges(std::move(base.data_ranges), 0, kMaxDataRangeCount);
-  uint64_t data_bytes = 0;
-  for (const ByteRange& data : base.data_ranges) data_bytes += data.end - data.begin;
+  const uint64_t data_bytes = CountDataBytes(base);
 
   base.cell_size = ChooseCellSize(data_bytes, base.code, geometry);
   const uint64_t stripe_count = DivideRoundingUp(data_bytes, uint64_t{base.cell_size} * base.code.data_count);

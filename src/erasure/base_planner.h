@@ -23,6 +23,15 @@ struct BaseRequest {
       true;  // False if that of a replaced base is, since `data_ranges` then include its zeros.
 };
 
+// Returns the total length of the chunks of a base with `data_bytes` that PlanBase would choose.
+uint64_t EstimateChunkBytes(uint64_t data_bytes, ErasureCode code, const BaseGeometry& geometry = {});
+uint64_t CountChunkBytes(const BaseRecord& base);
+
+// Returns the bytes that `base` stores past its end.
+uint64_t CountTruncatedBytes(const BaseRecord& base);
+// True if those are at least a quarter of its data.
+bool IsHeavilyTruncated(const BaseRecord& base);
+
 inline bool AcceptSet(const CodeSet& /*set*/) { return true; }
 
 // Uses only usable sets whose disks are all usable. Fails with kUnavailable if those are too few for the

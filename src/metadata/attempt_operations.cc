@@ -3,7 +3,9 @@
 
 #include <set>
 
+#include "erasure/base_planner.h"
 #include "erasure/set_placement.h"
+#include "metadata/dead_bytes.h"
 #include "metadata/migration_table.h"
 #include "metadata/operations.h"
 #include "metadata/paths.h"
@@ -101,6 +103,24 @@ Result<void> CheckGroups(const ClusterMap& map, const AttemptTarget& target, con
   return {};
 }
 
+// Data from another pool must leave it whatever that costs.
+Result<void> CheckGrowth(const ClusterState& cluster, const SegmentLayout& layout, const BaseRecord& base,
+                         std::span<const DiskId> disks, uint64_t freed_bytes) {
+  const ClusterMap& map = cluster.map();
+  const uint64_t chunk_bytes = CountChunkBytes(base);
+  const PoolId pool = map.FindCodeTable(base.sets.table)->pool;
+  const auto is_in_pool = [&](GroupId id) {
+    return map.disks[map.groups[id.value].members.front().disk.value].pool == pool;
+  };
+  const auto crowded = std::ranges::find_if(disks, [&](DiskId disk) { return IsDiskCrowded(cluster, disk); });
+  if (chunk_bytes <= freed_bytes || crowded == disks.end() ||
+      !std::ranges::all_of(ListRangeGroups(layout, base.range), is_in_pool)) {
+    return {};
+  }
+  return MakeError(ErrorCode::kNoSpace, "{} bytes of chunks would replace {} bytes, and disk {} is 75% full",
+                   chunk_bytes, freed_bytes, *crowded);
+}
+
 // A move may have added groups since the snapshots. They drop nothing, but must refuse layouts without the
 // base.
 void AddMissingObjects(AttemptRecord& attempt, const SegmentLayout& layout) {
@@ -126,6 +146,13 @@ bool IsDefaultCodePending(Operation& operation, PoolId pool) {
 }
 
 }  // namespace
+
+bool IsDiskCrowded(const ClusterState& cluster, DiskId disk) {
+  constexpr uint64_t kCapacityPerMinFreeByte = 4;
+  return disk.value < cluster.disk_statuses().size() &&
+         cluster.disk_statuses()[disk.value].free_bytes <
+             cluster.map().disks[disk.value].capacity_bytes / kCapacityPerMinFreeByte;
+}
 
 Result<CodeTableId> ChooseCodeTable(const ClusterMap& map, const Inode& inode) {
   if (inode.attributes.type != FileType::kRegular)
@@ -165,7 +192,11 @@ Result<BaseRecord> Execute(Operation& operation, const BeginAttemptRequest& requ
   base.map_version = operation.cluster.map().version;
   if (target->inode.IsSizeExact()) base.modification_time = target->inode.attributes.modification_time;
   FAIRFS_RETURN_IF_ERROR(ValidateAttempt(attempt, target->inode.segment_size));
-  FAIRFS_RETURN_IF_ERROR(ListChunkDisks(operation.cluster.map(), base));
+  const Result<std::vector<DiskId>> disks = ListChunkDisks(operation.cluster.map(), base);
+  FAIRFS_RETURN_IF_ERROR(disks);
+  if (request.freed_bytes)
+    FAIRFS_RETURN_IF_ERROR(
+        CheckGrowth(operation.cluster, target->layout, base, *disks, *request.freed_bytes));
   FAIRFS_RETURN_IF_ERROR(
       CheckTableIsCurrent(operation.cluster.map(), *operation.cluster.map().FindCodeTable(base.sets.table)));
   FAIRFS_RETURN_IF_ERROR(CheckGroups(operation.cluster.map(), *target, base));
@@ -210,8 +241,10 @@ Result<EmptyReply> Execute(Operation& operation, const CommitAttemptRequest& req
   if (!std::ranges::equal(*disks, request.incarnations, {}, get_incarnation))
     return MakeError(ErrorCode::kWouldBlock, "a disk of attempt {} has restarted", request.attempt);
   FAIRFS_RETURN_IF_ERROR(CheckGroups(map, *target, attempt->base));
+  const std::vector<BaseRecord> old_bases = target->layout.bases.bases;
   Result<std::vector<BaseRecord>> replaced = AddBase(target->layout.bases, attempt->base);
   FAIRFS_RETURN_IF_ERROR(replaced);
+  AccountForTruncatedBases(transaction, target->inode, old_bases, target->layout);
   // A group may have failed unnoticed, and then never confirms its eviction.
   std::ranges::find(target->layout.bases.bases, request.attempt, &BaseRecord::id)->retired_end =
       ComputeInheritedRetiredEnd(attempt->base.range.begin, *replaced);
@@ -235,6 +268,7 @@ Result<MigratableSegments> Execute(Operation& operation, const ListMigratableSeg
                      GetPoolName(map, pool));
   FAIRFS_RETURN_IF_ERROR(ChooseCodeTable(map, *inode));
   FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
+  FAIRFS_RETURN_IF_ERROR(WaitForExposedBases(operation, *inode));
   MigratableSegments reply{.capability = BuildCapability(operation, {request.file, /*is_readable=*/true})};
   for (const SegmentLayout& layout :
        LoadSegments(operation.transaction, *inode, request.first_index, uint64_t{1} << 32,

@@ -5,6 +5,7 @@
 
 #include "common/concurrent_loop.h"
 #include "metadata/bases.h"
+#include "metadata/dead_bytes.h"
 #include "protocol/retirement.h"
 #include "replication/peer_messages.h"
 
@@ -292,6 +293,7 @@ Result<AuditedBases> BaseAuditor::ApplyFindings(Transaction& transaction, Inode&
     if (record.base > restored.floor) AppendUncoveredRanges(layout.bases, record.range, inode.lost_ranges);
   }
   inode.lost_ranges = MergeRanges(std::move(inode.lost_ranges), /*max_gap=*/0, kMaxLostRangeCount);
+  AccountForTruncatedBases(transaction, inode, restored.bases, layout);
   StoreSegment(transaction, inode, layout);
   StoreInode(transaction, inode);
   AuditedBases audited{.have_chunks = !layout.bases.bases.empty()};

@@ -1,5 +1,7 @@
 #include "metadata/bases.h"
 
+#include "metadata/dead_bytes.h"
+
 namespace fairfs {
 
 BaseState GetBaseState(Transaction& transaction, BaseId id) {
@@ -63,8 +65,14 @@ void TruncateSegmentBases(Transaction& transaction, Inode& inode, uint32_t index
   if (!inode.MayHaveEvictions()) return;
   std::optional<SegmentLayout> layout = LoadSegment(transaction, inode, index);
   if (!layout) return;
+  const SegmentBases old_bases = layout->bases;
+  // A base without remaining data cannot be encoded again.
+  const BaseRecord* last = FindBase(old_bases, size);
+  if (last != nullptr && !last->data_ranges.empty() && size <= last->data_ranges.front().begin)
+    size = last->range.begin;
   for (BaseRecord& base : TruncateBases(layout->bases, size, GetLastBaseId(transaction)))
     RetireBase(transaction, inode.GetId(), index, std::move(base));
+  AccountForTruncatedBases(transaction, inode, old_bases.bases, *layout);
   StoreSegment(transaction, inode, *layout);
 }
 

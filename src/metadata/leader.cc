@@ -110,7 +110,7 @@ Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, L
       trimmer_(trimmer),
       auditor_(state_, transport, cluster_, trimmer, reclaimer_,
                [this](FileId file) { ResumeBlockedRequests(file); }),
-      migrations_(state_, transport, cluster_),
+      migrations_(state_, transport, cluster_, [this](FileId file) { ResumeBlockedRequests(file); }),
       expirer_(state_, transport, cluster_, options.expiry_interval),
       disk_witness_(executor, transport, replica, poller, cluster_.committed_map()) {
   Transaction transaction(state_);
@@ -366,7 +366,7 @@ void Leader::HandleCommit(const WriteSet& writes) {
   jobs_.HandleCommit(writes);
   shared_handles_.HandleCommit(writes);
   reclaimer_.HandleCommit(writes);
-  migrations_.attempts().HandleCommit(writes);
+  migrations_.HandleCommit(writes);
   queue_.SetJobTable(jobs_.GetTable());
   queue_.StartNextBatch();
   ScheduleExecution();

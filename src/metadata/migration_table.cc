@@ -1,5 +1,6 @@
 #include "metadata/migration_table.h"
 
+#include "erasure/base_planner.h"
 #include "metadata/operations.h"
 
 namespace fairfs {
@@ -15,26 +16,38 @@ JobId GetWriterJob(const Inode& inode) {
                                      : MakeJobId(fmt::format("user.{}", inode.attributes.uid));
 }
 
-// Three copies take more space than two, which a nearly full pool needs for writes.
-bool WouldCrowdPool(const ClusterState& cluster, GroupId id, const CodeSetTable& table, uint64_t file_size) {
-  constexpr uint64_t kCapacityPerMinFreeByte = 4;
-  const GroupInfo* group = cluster.map().FindGroup(id);
+// Spares the workers the attempts that BeginAttemptRequest would refuse. It takes the segment for dense.
+bool WouldCrowdPool(const ClusterState& cluster, const ObjectId& object, const CodeSetTable& table,
+                    const Inode& inode) {
+  const GroupInfo* group = cluster.map().FindGroup(object.group);
   if (group == nullptr) return false;
   const DiskInfo& disk = cluster.map().disks[group->members.front().disk.value];
-  const uint32_t data_count = file_size <= kFirstSegmentSize ? 1 : table.code.data_count;
-  return disk.pool == table.pool && table.code.parity_count > data_count &&
-         disk.id.value < cluster.disk_statuses().size() &&
-         cluster.disk_statuses()[disk.id.value].free_bytes < disk.capacity_bytes / kCapacityPerMinFreeByte;
+  const ByteRange range = GetSegmentRange(object.segment, inode.segment_size);
+  const uint64_t data_bytes =
+      (inode.IsSizeExact() ? std::clamp(inode.attributes.size, range.begin + 1, range.end) : range.end) -
+      range.begin;
+  return disk.pool == table.pool && IsDiskCrowded(cluster, disk.id) &&
+         EstimateChunkBytes(data_bytes, table.code) > 2 * data_bytes;
 }
 
 }  // namespace
 
-MigrationTable::MigrationTable(SpeculativeState& state, Transport& transport, const ClusterState& cluster)
-    : state_(state), executor_(state.executor()), cluster_(cluster), attempts_(state, transport, cluster) {
+MigrationTable::MigrationTable(SpeculativeState& state, Transport& transport, const ClusterState& cluster,
+                               BaseRewriter::Observer on_rewritten)
+    : state_(state),
+      executor_(state.executor()),
+      cluster_(cluster),
+      attempts_(state, transport, cluster),
+      rewriter_(state, transport, cluster, std::move(on_rewritten)) {
   lifetime_.SchedulePeriodically(executor_, kClaimTimeout, [this] {
     std::erase_if(claims_,
                   [&](const auto& entry) { return entry.second.expiry_time <= executor_.GetTime(); });
   });
+}
+
+void MigrationTable::HandleCommit(const WriteSet& writes) {
+  attempts_.HandleCommit(writes);
+  rewriter_.HandleCommit(writes);
 }
 
 bool MigrationTable::IsClaimed(SegmentId segment) const {
@@ -100,9 +113,7 @@ Result<EmptyReply> MigrationTable::Execute(Operation& operation, const ReleaseCl
 ObjectState MigrationTable::DescribeObject(Transaction& transaction, const ObjectId& object) const {
   const Result<Inode> inode = LoadInode(transaction, object.file);
   const Result<CodeTableId> table = inode ? ChooseCodeTable(cluster_.map(), *inode) : ForwardError(inode);
-  if (!table ||
-      WouldCrowdPool(cluster_, object.group, *cluster_.map().FindCodeTable(*table), inode->attributes.size))
-    return {};
+  if (!table || WouldCrowdPool(cluster_, object, *cluster_.map().FindCodeTable(*table), *inode)) return {};
   const ByteRange range = GetSegmentRange(object.segment, inode->segment_size);
   ObjectState state{.may_migrate = true,
                     .is_claimed = IsClaimed({object.file, object.segment}),

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "metadata/attempt_driver.h"
+#include "metadata/base_rewriter.h"
 #include "metadata/operation.h"
 #include "protocol/backlog_messages.h"
 
@@ -9,7 +10,8 @@ namespace fairfs {
 
 class MigrationTable {
  public:
-  MigrationTable(SpeculativeState& state, Transport& transport, const ClusterState& cluster);
+  MigrationTable(SpeculativeState& state, Transport& transport, const ClusterState& cluster,
+                 BaseRewriter::Observer on_rewritten);
 
   // These may change the claims, which is harmless if they are executed again.
   Result<ClaimedSegment> Execute(Operation& operation, const ClaimSegmentRequest& request);
@@ -19,7 +21,7 @@ class MigrationTable {
   Result<DescribeObjectsReply> DescribeObjects(const DescribeObjectsRequest& request);
   MigrationStatus GetStatus() const;
 
-  AttemptDriver& attempts() { return attempts_; }
+  void HandleCommit(const WriteSet& writes);
 
  private:
   struct Claim {
@@ -41,6 +43,7 @@ class MigrationTable {
   Executor& executor_;
   const ClusterState& cluster_;
   AttemptDriver attempts_;
+  BaseRewriter rewriter_;
   std::map<SegmentId, Claim> claims_;
   std::map<ServerId, BacklogReport> backlog_reports_;
   Lifetime lifetime_;
@@ -50,6 +53,8 @@ class MigrationTable {
 Result<BaseRecord> Execute(Operation& operation, const BeginAttemptRequest& request);
 Result<EmptyReply> Execute(Operation& operation, const CommitAttemptRequest& request);
 Result<MigratableSegments> Execute(Operation& operation, const ListMigratableSegmentsRequest& request);
+// True if the disk needs its remaining space for writes.
+bool IsDiskCrowded(const ClusterState& cluster, DiskId disk);
 // Returns kUnsupported if the cluster has no erasure code, or the file's policy keeps it in replica groups.
 Result<CodeTableId> ChooseCodeTable(const ClusterMap& map, const Inode& inode);
 

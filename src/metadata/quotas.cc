@@ -76,7 +76,9 @@ void RemoveLimits(Transaction& transaction, QuotaId id) {
 QuotaCharge ComputeCharge(Transaction& transaction, const Inode& inode) {
   if (inode.IsDormant()) return {};
   const FileAttributes& attributes = inode.attributes;
-  QuotaCharge charge{{{QuotaKind::kUser, attributes.uid}}, inode.charged_bytes, /*file_count=*/1};
+  QuotaCharge charge{{{QuotaKind::kUser, attributes.uid}},
+                     inode.charged_bytes + inode.truncated_base_bytes,
+                     /*file_count=*/1};
   const Counters counters = LoadCounters(transaction);
   if (attributes.inode >= counters.recount_begin && attributes.inode < counters.recount_end) return charge;
   charge.quotas.push_back({QuotaKind::kGroup, attributes.gid});

@@ -46,6 +46,7 @@ enum class Table : char {
   kTruncation = 't',    // file: TruncationRecord
   kBackupObject = 'u',  // file, backup id, segment, group: BackupObjectRecord
   kExtendedAttribute = 'x',  // file, name: string
+  kRewrite = 'w',            // file: RewriteRecord
   kExpiry = 'y',             // base: ExpiryRecord
 };
 
@@ -57,18 +58,18 @@ constexpr bool IsScanned(Table table) {
   return table == Table::kEntry || table == Table::kHandle || table == Table::kLockHolder ||
          table == Table::kQuota || table == Table::kGroupQuota || table == Table::kProjectQuota ||
          table == Table::kSegment || table == Table::kExtendedAttribute || table == Table::kOtherLinks ||
-         table == Table::kTrash || table == Table::kTrashExpiry || table == Table::kFileHandle ||
-         table == Table::kAttempt || table == Table::kSharedHandle || table == Table::kExpiry ||
-         table == Table::kBackupObject;
+         table == Table::kRewrite || table == Table::kTrash || table == Table::kTrashExpiry ||
+         table == Table::kFileHandle || table == Table::kAttempt || table == Table::kSharedHandle ||
+         table == Table::kExpiry || table == Table::kBackupObject;
 }
 
 // Whether the leader acts on the table's writes when they commit.
 constexpr bool IsObserved(Table table) {
-  return table == Table::kCodeTable || table == Table::kCodeSet || table == Table::kAccount ||
-         table == Table::kDisk || table == Table::kGroup || table == Table::kJob ||
-         table == Table::kJobTableHeader || table == Table::kDeletion || table == Table::kTruncation ||
-         table == Table::kPastMembership || table == Table::kPool || table == Table::kAttempt ||
-         table == Table::kSharedHandle;
+  return table == Table::kRewrite || table == Table::kCodeTable || table == Table::kCodeSet ||
+         table == Table::kAccount || table == Table::kDisk || table == Table::kGroup ||
+         table == Table::kJob || table == Table::kJobTableHeader || table == Table::kDeletion ||
+         table == Table::kTruncation || table == Table::kPastMembership || table == Table::kPool ||
+         table == Table::kAttempt || table == Table::kSharedHandle;
 }
 
 // The first fields of SegmentLayout.
@@ -117,6 +118,22 @@ struct TrashState {
   std::optional<Duration> min_age;
   FileTime last_expiry_time;  // Of the entries that have been removed from it.
   FileId restored_copy;       // The latest, or zero.
+};
+
+// More users may read the file since `last_base` was issued. See metadata/dead_bytes.h.
+struct BaseExposure {
+  static constexpr size_t kRequiredFieldCount = 2;
+
+  BaseId last_base;
+  uint32_t owner_uid = 0;  // Before that change.
+};
+
+// The file may have bases that must be encoded again. See BaseRewriter.
+struct RewriteRecord {
+  static constexpr size_t kRequiredFieldCount = 2;
+
+  uint32_t first_index = 0;  // The segments below it have none.
+  bool has_exposure = false;
 };
 
 struct Inode {
@@ -177,7 +194,9 @@ struct Inode {
   bool has_bases = false;  // A segment has had a base or a floor at some time.
   FileTime creation_time;  // Zero before format 5.
   std::optional<TrashState> trash;
-  bool has_shared_handle = false;  // It counts in `handle_count`. See SharedHandleTable.
+  bool has_shared_handle = false;     // It counts in `handle_count`. See SharedHandleTable.
+  uint64_t truncated_base_bytes = 0;  // Its bases store them past their ends, so its quotas count them too.
+  std::optional<BaseExposure> exposure;
 
   // A restore may have lost its bases.
   bool MayHaveEvictions() const { return has_bases || !lost_generations.empty(); }

@@ -17,12 +17,15 @@ class Worker final : public MigrationWorker {
 
   void MigrateSegment(const MigrateSegmentRequest& request, Callback<MigrateSegmentReply> done) override {
     const CommandKey key{request.segment, request.command_id};
+    if (request.is_for_truncation && !context_.options().config.is_automatic)
+      return done(MakeError(ErrorCode::kUnsupported, "migration is not automatic"));
     if (!commands_.contains(key)) {
       if (running_command_count_ >= kMaxRunningCommandCount) {
         return done(MakeError(ErrorCode::kWouldBlock, "storage server {} is migrating {} segments",
                               context_.options().server, running_command_count_));
       }
-      StartCommand(key, request.may_reclaim_trash);
+      StartCommand(key, request.is_for_truncation ? Thoroughness::kTruncatedBases : Thoroughness::kAllBases,
+                   request.may_reclaim_trash);
     }
     Command& command = commands_.at(key);
     SendReply(command);
@@ -42,11 +45,11 @@ class Worker final : public MigrationWorker {
     TimerId reply_timer = 0;
   };
 
-  void StartCommand(const CommandKey& key, bool may_reclaim_trash) {
+  void StartCommand(const CommandKey& key, Thoroughness thoroughness, bool may_reclaim_trash) {
     Command& command = commands_[key];
     ++running_command_count_;
     command.migration =
-        std::make_unique<SegmentMigration>(context_, key.first, Thoroughness::kAllBases, may_reclaim_trash);
+        std::make_unique<SegmentMigration>(context_, key.first, thoroughness, may_reclaim_trash);
     command.migration->Run([this, key, &command](const Result<void>& result) {
       --running_command_count_;
       const MigrateSegmentReply reply{/*is_complete=*/true, command.migration->encoded_bytes()};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/codec.h"
+#include "erasure/base_planner.h"
 #include "protocol/migration_messages.h"
 #include "protocol/retirement.h"
 
@@ -24,7 +25,7 @@ ByteRange ComputeBounds(const RangeProblem& problem, ByteRange gap, std::span<co
 
 void AddGapRanges(const RangeProblem& problem, ByteRange gap, std::vector<ByteRange>& chosen) {
   const std::vector<ByteRange> stored = ClipRanges(problem.stored_ranges, gap);
-  if (stored.empty()) return;
+  if (stored.empty() || problem.thoroughness < Thoroughness::kFilledGaps) return;
   if (problem.thoroughness >= Thoroughness::kNewData || stored.front() == gap)
     return chosen.push_back(ComputeBounds(problem, gap, stored));
   if (problem.thoroughness < Thoroughness::kDenseRuns) return;
@@ -35,10 +36,11 @@ void AddGapRanges(const RangeProblem& problem, ByteRange gap, std::vector<ByteRa
 }
 
 bool IsWorthReplacing(const RangeProblem& problem, const BaseRecord& base) {
+  if (IsHeavilyTruncated(base)) return true;
   const uint64_t stored_bytes = CountBytes(ClipRanges(problem.stored_ranges, base.range));
   if (stored_bytes == 0) {
     return problem.thoroughness >= Thoroughness::kAllBases &&
-           (base.sets.table != problem.code_table || !IsFullyRetired(base));
+           (base.sets.table != problem.code_table || !IsFullyRetired(base) || CountTruncatedBytes(base) != 0);
   }
   return problem.thoroughness >= Thoroughness::kAllData ||
          (problem.thoroughness >= Thoroughness::kNewData && 4 * stored_bytes >= CountBytes(base.data_ranges));

@@ -10,11 +10,12 @@ namespace fairfs {
 
 // Which data is worth encoding now. Each level includes the earlier ones.
 enum class Thoroughness : uint8_t {
-  kFilledGaps,  // Gaps between bases that are completely written.
-  kDenseRuns,   // Long runs without a hole.
-  kNewData,     // All data outside bases, and bases of which a quarter is overwritten.
-  kAllData,     // Bases with any overwrite.
-  kAllBases,    // Bases of another code table, or that would not survive the loss of a group.
+  kTruncatedBases,  // Bases of which a quarter is truncated.
+  kFilledGaps,      // Gaps between bases that are completely written.
+  kDenseRuns,       // Long runs without a hole.
+  kNewData,         // All data outside bases, and bases of which a quarter is overwritten.
+  kAllData,         // Bases with any overwrite.
+  kAllBases,        // Truncated bases, those of another code table, and those that need their groups.
 };
 
 struct RangeProblem {

@@ -13,6 +13,9 @@ constexpr Duration kFirstPollDelay = 10ms;
 constexpr Duration kMaxPollDelay = 200ms;
 // A file with this much on each disk of the pool fills zones of its own.
 constexpr uint64_t kMinStreamBytesPerDisk = 256 * kMiB;
+constexpr uint64_t kReplicaCount = 2;
+// A few holes more than a base can list must not keep dense data in the write pool.
+constexpr uint64_t kMinDataBytesPerStoredZero = 8;
 
 }  // namespace
 
@@ -68,6 +71,7 @@ Coroutine SegmentMigration::MigrateRanges(Callback<void> done) {
   const std::vector<ByteRange> chosen_ranges =
       ChooseBaseRanges({segment, segment_.layout.bases, snapshot->stored_ranges, segment_.code_table,
                         thoroughness_, segment_.exact_size});
+  Result<void> refusal;
   for (const ByteRange& chosen : chosen_ranges) {
     if (chosen != snapshot->range) {
       snapshot = co_await AwaitCallback<RangeSnapshot>(
@@ -76,9 +80,22 @@ Coroutine SegmentMigration::MigrateRanges(Callback<void> done) {
     }
     const Result<void> result =
         co_await AwaitCallback<void>([&](auto resume) { MigrateRange(*snapshot, std::move(resume)); });
-    if (!result) co_return done(result);
+    if (result) continue;
+    // The other ranges may still migrate.
+    const ErrorCode code = result.error().code;
+    const bool is_refused = code == ErrorCode::kUnsupported || code == ErrorCode::kNoSpace;
+    if (!is_refused || attempt_ != BaseId()) co_return done(result);
+    refusal = result;
   }
-  done({});
+  done(std::move(refusal));
+}
+
+uint64_t SegmentMigration::CountFreedBytes(const RangeSnapshot& snapshot) const {
+  uint64_t byte_count = kReplicaCount * snapshot.data_bytes;
+  for (const BaseRecord& old : segment_.layout.bases.bases) {
+    if (AreOverlapping(old.range, snapshot.range)) byte_count += CountChunkBytes(old);
+  }
+  return byte_count;
 }
 
 Result<AttemptRecord> SegmentMigration::PlanAttempt(RangeSnapshot snapshot, const CodeSetTable& table) {
@@ -86,6 +103,7 @@ Result<AttemptRecord> SegmentMigration::PlanAttempt(RangeSnapshot snapshot, cons
   // The leader issues the id.
   BaseRequest request{BaseId{1}, claim_.segment.file, snapshot.range, snapshot.stored_ranges,
                       snapshot.has_exact_holes};
+  uint64_t data_bytes = snapshot.data_bytes;
   for (const BaseRecord& old : segment_.layout.bases.bases) {
     if (!AreOverlapping(old.range, snapshot.range)) continue;
     // A stored zero would replace the error that a hole in a lost range gives.
@@ -98,6 +116,7 @@ Result<AttemptRecord> SegmentMigration::PlanAttempt(RangeSnapshot snapshot, cons
       return MakeError(ErrorCode::kUnsupported, "a group may have lost writes to file {} from offset {} on",
                        claim_.segment.file, old.range.begin);
     }
+    data_bytes += CountBytes(inherited);
     std::ranges::copy(inherited, std::back_inserter(request.data_ranges));
     request.has_exact_holes &= old.has_exact_holes;
   }
@@ -108,6 +127,14 @@ Result<AttemptRecord> SegmentMigration::PlanAttempt(RangeSnapshot snapshot, cons
         return GetMaxMembersPerDomain(context_.map(), set, HolderFilter::kCurrent) == 1;
       });
   FAIRFS_RETURN_IF_ERROR(base);
+  if (!base->has_exact_holes &&
+      CountBytes(base->data_ranges) > data_bytes + data_bytes / kMinDataBytesPerStoredZero &&
+      CountChunkBytes(*base) > CountFreedBytes(snapshot)) {
+    return MakeError(
+        ErrorCode::kUnsupported,
+        "segment {} of file {} has more than {} holes, so its {} bytes would take {} bytes of chunks",
+        claim_.segment.index, claim_.segment.file, kMaxDataRangeCount, data_bytes, CountChunkBytes(*base));
+  }
   return AttemptRecord{.file = claim_.segment.file,
                        .segment = claim_.segment.index,
                        .generation = segment_.generation,
@@ -128,6 +155,9 @@ Coroutine SegmentMigration::MigrateRange(RangeSnapshot snapshot, Callback<void> 
   if (table == nullptr)
     co_return done(
         MakeError(ErrorCode::kUnavailable, "code table {} is not in the map", segment_.code_table));
+  // A command encodes the data even if it grows.
+  const std::optional<uint64_t> freed_bytes =
+      thoroughness_ < Thoroughness::kAllBases ? std::optional(CountFreedBytes(snapshot)) : std::nullopt;
   Result<AttemptRecord> attempt = PlanAttempt(std::move(snapshot), *table);
   if (!attempt) co_return done(ForwardError(attempt));
   if (attempt->base.data_ranges.empty()) co_return done({});
@@ -138,7 +168,8 @@ Coroutine SegmentMigration::MigrateRange(RangeSnapshot snapshot, Callback<void> 
   const BeginAttemptRequest begin{
       .attempt = *attempt,
       .listed_bases = ListOverlappingBases(segment_.layout.bases, attempt->base.range),
-      .layout_generation = segment_.layout.generation};
+      .layout_generation = segment_.layout.generation,
+      .freed_bytes = freed_bytes};
   const Result<BaseRecord> logged = co_await context_.AwaitLeader(begin);
   if (!logged) co_return done(ForwardError(logged));
   attempt->base = *logged;

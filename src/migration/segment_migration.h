@@ -23,7 +23,10 @@ class SegmentMigration {
   Coroutine MigrateRanges(Callback<void> done);
   Coroutine MigrateRange(RangeSnapshot snapshot, Callback<void> done);
   Coroutine WaitForEvictions(Callback<void> done);
-  // The base of the result has no data if there is nothing to encode.
+  // Returns the bytes of the replicas and chunks that a base of `snapshot` would replace.
+  uint64_t CountFreedBytes(const RangeSnapshot& snapshot) const;
+  // The base of the result has no data if there is nothing to encode. Fails with kUnsupported if it would
+  // grow by storing holes as zeros.
   Result<AttemptRecord> PlanAttempt(RangeSnapshot snapshot, const CodeSetTable& table);
   uint64_t ChooseStream(const BaseRecord& base) const;
 

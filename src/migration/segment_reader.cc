@@ -204,6 +204,7 @@ Coroutine SegmentReader::SnapshotObject(GroupId group, RangeSnapshot& snapshot, 
   if (!reply) co_return done(ForwardError(reply));
   snapshot.objects.push_back(reply->snapshot);
   snapshot.has_exact_holes &= reply->has_exact_holes;
+  snapshot.data_bytes += reply->data_bytes;
   const bool has_moved = !stripes_.layout().moves.empty();
   for (const ByteRange& range : ClipRanges(reply->data_ranges, snapshot.range)) {
     // After a merge, a sealed object may have data in units that have moved, which no read returns.

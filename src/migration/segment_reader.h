@@ -16,6 +16,7 @@ struct RangeSnapshot {
   std::vector<ByteRange> hidden_ranges;
   // The stored data that reads ignore; see MayPrecedeBase. Sorted and not adjacent.
   std::vector<ByteRange> ignored_ranges;
+  uint64_t data_bytes = 0;  // Of the objects. Exact even if the holes are not.
 };
 
 // It never fetches another layout, so a request that an object refuses as stale is an error. It must outlive

@@ -12,6 +12,7 @@ struct SnapshotObjectReply {
   // Listed after the snapshot was taken. Sorted; they cover the data that the object stores in the range.
   std::vector<ByteRange> data_ranges;
   bool has_exact_holes = true;  // Otherwise short gaps are closed, to bound `data_ranges`.
+  uint64_t data_bytes = 0;      // In the range, without those gaps.
 };
 
 // Sent to the primary, which refuses it with kUnavailable until the group has two full copies.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 #include <set>
 
 namespace fairfs {
@@ -49,7 +50,19 @@ std::vector<ByteRange> MergeRanges(std::vector<ByteRange> ranges, uint64_t max_g
   }
   if (merged.size() <= max_count) return merged;
   std::ranges::sort(gaps, std::greater<>());
-  return MergeRanges(std::move(merged), gaps[max_count - 1], max_count);
+  // Of the gaps of this length, only the surplus closes.
+  const uint64_t threshold = gaps[max_count - 1];
+  auto kept_count = std::count(gaps.begin(), gaps.begin() + static_cast<ptrdiff_t>(max_count - 1), threshold);
+  std::vector<ByteRange> bounded{merged.front()};
+  for (const ByteRange& range : merged | std::views::drop(1)) {
+    const uint64_t gap = range.begin - bounded.back().end;
+    if (gap > threshold || (gap == threshold && kept_count-- > 0)) {
+      bounded.push_back(range);
+    } else {
+      bounded.back().end = range.end;
+    }
+  }
+  return bounded;
 }
 
 bool ContainsOffset(const std::vector<ByteRange>& ranges, uint64_t offset) {

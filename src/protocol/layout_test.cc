@@ -83,6 +83,8 @@ TEST(LayoutTest, MergeRangesClosesTheShortestGaps) {
   EXPECT_EQ(MergeRanges(ranges, /*max_gap=*/2, 4), Ranges({{0, 30}, {50, 60}, {100, 110}}));
   EXPECT_EQ(MergeRanges(ranges, /*max_gap=*/0, 2), Ranges({{0, 60}, {100, 110}}));
   EXPECT_EQ(MergeRanges(ranges, /*max_gap=*/0, 1), Ranges({{0, 110}}));
+  EXPECT_EQ(MergeRanges({{0, 1}, {2, 3}, {4, 5}, {9, 10}}, /*max_gap=*/0, 3),
+            Ranges({{0, 1}, {2, 5}, {9, 10}}));
 }
 
 // Stored layouts depend on this mapping.

@@ -65,6 +65,9 @@ struct BeginAttemptRequest {
   AttemptRecord attempt;
   std::vector<BaseId> listed_bases;  // Those that overlapped its range when the worker listed the data.
   uint64_t layout_generation = 0;    // Of the layout that it listed with.
+  // Of the replicas and chunks that it replaces. If present, the request fails with kNoSpace if the base
+  // would add to the used space of a pool on disks that are 75% full.
+  std::optional<uint64_t> freed_bytes;
 };
 
 // Fails with kWouldBlock if the attempt is aborted, or its file or its disks have changed.
@@ -118,6 +121,9 @@ struct MigrateSegmentRequest {
   uint64_t command_id = 0;  // Random, and the same in each repetition.
   Capability capability;
   bool may_reclaim_trash = false;  // On a disk that refuses a chunk for lack of space.
+  // Replaces only the bases that are truncated by a quarter. Fails with kUnsupported if migration is not
+  // automatic.
+  bool is_for_truncation = false;
 };
 
 }  // namespace fairfs

@@ -16,8 +16,9 @@ constexpr Duration kEvictionTimeout = 4s;
 // An object with every other unit of a large segment needs this many. They fill a quarter of a message.
 constexpr size_t kMaxSnapshotRangeCount = 65536;
 
-// Appends the data of `plan` to `ranges`. Fails if a piece is lost, since no worker could read it.
-Result<void> AppendDataRanges(const ReadPlan& plan, std::vector<ByteRange>& ranges) {
+// Adds the data of `plan` to `reply`. Fails if a piece is lost, since no worker could read it.
+Result<void> AppendDataRanges(const ReadPlan& plan, SnapshotObjectReply& reply) {
+  std::vector<ByteRange>& ranges = reply.data_ranges;
   for (const PlannedExtent& planned : plan.extents) {
     const Extent& extent = planned.extent;
     if (planned.is_lost()) {
@@ -27,6 +28,7 @@ Result<void> AppendDataRanges(const ReadPlan& plan, std::vector<ByteRange>& rang
     if (extent.is_hole) continue;
     if (ranges.empty() || ranges.back().end != extent.offset) ranges.push_back({extent.offset});
     ranges.back().end = extent.end();
+    reply.data_bytes += extent.length;
   }
   return {};
 }
@@ -98,7 +100,7 @@ Coroutine GroupReplica::SnapshotObject(SnapshotObjectRequest request, Callback<S
       snapshot.version = *version;
       snapshot.data_end = pipeline_->GetCommittedDataEnd(object);
     }
-    if (checked = AppendDataRanges(*plan, reply.data_ranges); !checked) co_return done(ForwardError(checked));
+    if (checked = AppendDataRanges(*plan, reply); !checked) co_return done(ForwardError(checked));
     if (reply.data_ranges.size() > kMaxSnapshotRangeCount) {
       reply.data_ranges = MergeRanges(std::move(reply.data_ranges), /*max_gap=*/0, kMaxDataRangeCount);
       reply.has_exact_holes = false;

@@ -35,7 +35,7 @@ TEST(FormatPinsTest, MetadataFormatIsUnchanged) {
   pins.AddTypes<Table, AccountSettings, DiskInfo, GroupInfo, JobRecord, LeaseHolderRecord, JobTableHeader,
                 AppendRecord, BackupObjectRecord, Counters, DeletionRecord, HandleRecord, Inode, HeldLock,
                 ExpiredLocksRecord, SessionRecord, QuotaRecord, ReplyRecord, SegmentLayout, TruncationRecord,
-                MembershipRecord, PoolInfo, SharedHandleRecord>();
+                RewriteRecord, MembershipRecord, PoolInfo, SharedHandleRecord>();
   pins.AddTypes<AppliedPosition, LogHead, LogEntryKind, StoredEntry, WitnessRecord, BackupFrameHeader>();
   pins.AddTypes<CodeSetTable, SegmentBases, AttemptRecord, BaseLocation, ExpiryRecord>();
   pins.AddTypes<TrashRecord>();

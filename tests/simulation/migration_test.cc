@@ -98,6 +98,49 @@ class MigrationScenario : public Scenario {
     });
   }
 
+  // Makes every disk tell the leader that a fifth of it is free.
+  void ForgeCrowdedDisks() {
+    cluster_->network().InterceptOutgoing([](const InterceptedCall& call) {
+      if (call.request.type != HeartbeatRequest::kType) return;
+      HeartbeatRequest heartbeat = Decode<HeartbeatRequest>(call.request.body).value();
+      for (DiskReport& report : heartbeat.disks) report.free_bytes = report.capacity_bytes / 5;
+      call.request.body = Encode(heartbeat);
+    });
+  }
+
+  uint64_t GetChargedBytes() {
+    return cluster_->CallServer(cluster_->FindLeader()->GetAddress(), ListQuotasRequest())
+        .value()
+        .quotas.at(0)
+        .used_bytes;
+  }
+
+  void ChangeMode(uint32_t mode) {
+    const SetAttributesRequest request{
+        .context = {.id = {ClientId{++last_client_id_}, 1, 1}}, .path = MakeFilePath(0), .mode = mode};
+    ASSERT_OK(cluster_->CallServer(cluster_->FindLeader()->GetAddress(), request));
+  }
+
+  // Sends `request` as a user without any key.
+  template <typename Request>
+  Result<typename Request::Reply> CallAsOtherUser(Request request) {
+    constexpr uint32_t kUid = 1001;
+    ProcessExecutor executor(cluster_->scheduler(), "user");
+    const auto transport = cluster_->network().CreateTransport(executor, "user", {.uid = kUid, .gid = kUid});
+    request.context = {.credentials = {.uid = kUid, .gid = kUid}, .id = {ClientId{++last_client_id_}, 1, 1}};
+    return cluster_->WaitForCallback<typename Request::Reply>([&](auto done) {
+      SendRequest(*transport, cluster_->FindLeader()->GetAddress(), request, 10s, std::move(done));
+    });
+  }
+  Result<OpenReply> OpenAsOtherUser() { return CallAsOtherUser(OpenRequest{.path = MakeFilePath(0)}); }
+
+  std::set<BaseId> ListBasesWithChunks() {
+    std::set<BaseId> ids;
+    const auto chunks = ListStoredChunks(*cluster_).value();
+    for (const auto& [location, description] : chunks) ids.insert(description.base.id);
+    return ids;
+  }
+
  private:
   struct HeldCall {
     Address address;
@@ -105,6 +148,7 @@ class MigrationScenario : public Scenario {
     Callback<Message> done;
   };
 
+  uint64_t last_client_id_ = 1000;
   MessageType held_type_ = 0;
   std::string held_host_;
   std::vector<HeldCall> held_calls_;
@@ -420,6 +464,129 @@ TEST_F(MigrationScenario, NothingMigratesAutomaticallyIfThatIsOff) {
   ForgeFlashUsage(0.65);
   RunFor(20s);
   EXPECT_EQ(CountObjectBytes(), kLength);
+}
+
+TEST_F(MigrationScenario, ColdDataThatWouldGrowStaysOnCrowdedDisks) {
+  ClusterOptions options = BuildOptions(/*is_automatic=*/true);
+  options.flash_per_host = 0;
+  options.migration->geometry = {};
+  options.migration->config.cold_age = 10s;
+  StartCluster(options);
+  ForgeCrowdedDisks();
+  // By its size, the second segment would fill a stripe.
+  Run(1, MakeWrite(kSecondSegment));
+  Run(1, MakeWrite(3 * kMiB - kLength));
+  CloseEverywhere();
+  RunFor(30s);
+  EXPECT_EQ(CountObjectBytes(), 3 * kLength);
+
+  // Two full data chunks take as much as two copies.
+  Run(1, MakeWrite(kSecondSegment, 2 * kMiB));
+  CloseEverywhere();
+  RunFor(120s);
+  EXPECT_EQ(CountObjectBytes(), kLength);
+  ASSERT_OK(cluster_->MigrateFile(0));
+  EXPECT_EQ(CountObjectBytes(), 0);
+}
+
+TEST_F(MigrationScenario, SegmentWithTooManyHolesMigratesOnlyIfFewAreStored) {
+  constexpr uint64_t kStride = 200;
+  constexpr uint64_t kCount = kMaxDataRangeCount + 200;
+  StartCluster();
+  for (uint64_t index = 0; index < kCount; ++index) Run(1, MakeWrite(kSecondSegment + index * kStride, 8));
+  CloseEverywhere();
+  EXPECT_ERROR(cluster_->MigrateFile(0), ErrorCode::kUnsupported);
+  EXPECT_THAT(ListBases(), SizeIs(1));
+  EXPECT_EQ(CountObjectBytes(), 8 * kCount);
+
+  Run(1, MakeWrite(kSecondSegment, 199 * kStride));
+  CloseEverywhere();
+  ASSERT_OK(cluster_->MigrateFile(0));
+  EXPECT_THAT(ListBases().at(1).data_ranges, SizeIs(kMaxDataRangeCount));
+}
+
+TEST_F(MigrationScenario, TruncatedBytesAreChargedUntilACommandRewritesTheirBase) {
+  StartCluster();
+  ASSERT_OK(cluster_->MigrateFile(0));
+  Run(1, MakeTruncation(kLength - 8));
+  EXPECT_EQ(GetChargedBytes(), kLength);
+  Run(1, MakeTruncation(kLength - 16));
+  CloseEverywhere();
+  EXPECT_EQ(GetChargedBytes(), kLength);
+  ASSERT_OK(cluster_->MigrateFile(0));
+  EXPECT_EQ(GetChargedBytes(), kLength - 16);
+  Run(1, MakeTruncation(8));
+  Run(1, MakeTruncation(0));
+  EXPECT_EQ(GetChargedBytes(), 0);
+}
+
+TEST_F(MigrationScenario, NextLeaderRewritesATruncatedBase) {
+  StartCluster(BuildOptions(/*is_automatic=*/true));
+  ASSERT_OK(cluster_->MigrateFile(0));
+  Run(1, MakeTruncation(512));
+  CloseEverywhere();
+  EXPECT_EQ(GetChargedBytes(), kLength);
+  MetadataHost& leader = *cluster_->FindLeader();
+  leader.CutPower();
+  leader.Start();
+  RunFor(30s);
+  EXPECT_THAT(ListBases(), ElementsAre(Field(&BaseRecord::data_ranges, ElementsAre(ByteRange{0, 512}))));
+  EXPECT_EQ(GetChargedBytes(), 512);
+  ExpectRuns(0, kLength, {{0, 512, first_write_}});
+}
+
+TEST_F(MigrationScenario, TruncationRemovesABaseWithoutRemainingData) {
+  StartCluster();
+  Run(1, MakeWrite(kSecondSegment + kLength));
+  ASSERT_OK(cluster_->MigrateFile(0));
+  Run(1, MakeTruncation(kSecondSegment + 8));
+  EXPECT_THAT(ListBases(), SizeIs(1));
+  EXPECT_EQ(GetChargedBytes(), kSecondSegment + 8);
+  ExpectRuns(kSecondSegment, 3 * kLength, {{kSecondSegment, kSecondSegment + 8, kNoWrite}});
+}
+
+TEST_F(MigrationScenario, NewReaderGetsNoCapabilityWhileChunksHaveDeadBytes) {
+  for (const Operation& removal : {MakeTruncation(kLength - 8), MakeWrite(0, 8)}) {
+    TearDown();
+    StartCluster();
+    ChangeMode(0600);
+    ASSERT_OK(cluster_->MigrateFile(0));
+    const BaseId old_base = ListBases().at(0).id;
+    Run(1, removal);
+    ChangeMode(0644);
+    ASSERT_OK(OpenAsOtherUser());
+    EXPECT_THAT(ListBasesWithChunks(), ElementsAre(testing::Gt(old_base)));
+  }
+}
+
+TEST_F(MigrationScenario, NewReaderWaitsForAnAttemptThatHasEncodedDeadBytes) {
+  StartCluster();
+  ChangeMode(0600);
+  MigrateUntil(CommitAttemptRequest::kType);
+  const BaseId old_base = *ListBasesWithChunks().begin();
+  Run(1, MakeWrite(0, 8));
+  ChangeMode(0644);
+  const FileId file{
+      cluster_->CallServer(cluster_->FindLeader()->GetAddress(), StatRequest{.path = MakeFilePath(0)})
+          .value()
+          .inode};
+  EXPECT_ERROR(CallAsOtherUser(ListMigratableSegmentsRequest{.file = file}), ErrorCode::kUnavailable);
+  EXPECT_ERROR(OpenAsOtherUser(), ErrorCode::kUnavailable);
+  FailHeldRequest();
+  ASSERT_OK(WaitForMigration());
+  ASSERT_OK(OpenAsOtherUser());
+  EXPECT_THAT(ListBasesWithChunks(), ElementsAre(testing::Gt(old_base)));
+}
+
+TEST_F(MigrationScenario, ChangeOfModeRewritesNoBaseWithoutDeadBytes) {
+  StartCluster();
+  ChangeMode(0600);
+  ASSERT_OK(cluster_->MigrateFile(0));
+  const BaseId base = ListBases().at(0).id;
+  ChangeMode(0644);
+  ASSERT_OK(OpenAsOtherUser());
+  RunFor(20s);
+  EXPECT_THAT(ListBasesWithChunks(), ElementsAre(base));
 }
 
 }  // namespace

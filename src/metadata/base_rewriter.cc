@@ -1,0 +1,144 @@
+#include "metadata/base_rewriter.h"
+
+#include "common/backoff.h"
+#include "metadata/dead_bytes.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kStepInterval = 20ms;
+constexpr size_t kFilesPerStep = 32;
+constexpr size_t kMaxCommandCount = 64;
+// A truncated file is often truncated again or deleted within this time.
+constexpr Duration kTruncationDelay = 10s;
+constexpr Duration kPollDelay = 100ms;
+constexpr Duration kRequestTimeout = 4s;
+constexpr Duration kFirstRetryDelay = 50ms;
+constexpr Duration kMaxRetryDelay = 10min;
+constexpr Duration kMaxExposureRetryDelay = 10s;  // Readers are waiting.
+
+}  // namespace
+
+BaseRewriter::BaseRewriter(SpeculativeState& state, Transport& transport, const ClusterState& cluster,
+                           Observer on_rewritten)
+    : state_(state),
+      executor_(state.executor()),
+      transport_(transport),
+      cluster_(cluster),
+      on_rewritten_(std::move(on_rewritten)) {
+  lifetime_.SchedulePeriodically(executor_, kStepInterval, [this] { RunStep(); });
+}
+
+void BaseRewriter::HandleCommit(const WriteSet& writes) {
+  ForEachWrite<RewriteRecord>(writes, Table::kRewrite, [&](std::string_view key, const auto& record) {
+    if (record) QueueFile(FileId{GetKeyInteger(key, 0)}, record->has_exposure ? 0s : kTruncationDelay);
+  });
+}
+
+void BaseRewriter::QueueFile(FileId file, Duration delay) {
+  if (const auto entry = files_.find(file); entry != files_.end()) {
+    const std::optional<TimePoint> due_time = entry->second.due_time;
+    if (!due_time || *due_time <= executor_.GetTime() + delay) return;
+    queue_.erase({*due_time, file});
+  }
+  ScheduleReview(file, delay);
+}
+
+void BaseRewriter::ScheduleReview(FileId file, Duration delay) {
+  queue_.emplace(files_[file].due_time.emplace(executor_.GetTime() + delay), file);
+}
+
+void BaseRewriter::RunStep() {
+  if (cluster_.is_awaiting_attachment()) return;
+  ScanEarlierRecords();
+  for (size_t count = 0;
+       count < kFilesPerStep && !queue_.empty() && queue_.begin()->first <= executor_.GetTime() &&
+       files_.size() - queue_.size() < kMaxCommandCount;
+       ++count) {
+    const FileId file = queue_.extract(queue_.begin()).value().second;
+    files_.at(file).due_time.reset();
+    ReviewFile(file);
+  }
+}
+
+void BaseRewriter::ScanEarlierRecords() {
+  if (!unscanned_records_) return;
+  const std::vector<KeyValue> page = Transaction(state_).ScanValues(*unscanned_records_, kFilesPerStep);
+  for (const KeyValue& entry : page) QueueFile(FileId{GetKeyInteger(entry.key, 0)}, 0s);
+  if (page.size() == kFilesPerStep) {
+    unscanned_records_->begin = page.back().key + '\0';
+  } else {
+    unscanned_records_.reset();
+  }
+}
+
+void BaseRewriter::ReviewFile(FileId file) {
+  Transaction transaction(state_);
+  std::string key = MakeKey(Table::kRewrite, file);
+  std::optional<RewriteRecord> record = transaction.Get<RewriteRecord>(key);
+  Result<Inode> inode = LoadInode(transaction, file);
+  if (record && inode) {
+    const std::optional<BaseExposure>& exposure = inode->exposure;
+    // Such an attempt may still commit dead bytes, or has yet to delete them.
+    if (inode->is_truncating || inode->NeedsAudit() ||
+        (exposure && MayHaveAttempt(transaction, file, exposure->last_base)))
+      return ScheduleReview(file, kPollDelay);
+    const std::vector<SegmentLayout> segments =
+        LoadSegments(transaction, *inode, record->first_index, uint64_t{1} << 32, kRewritePageSegmentCount,
+                     ScanOrder::kAscending);
+    for (const SegmentLayout& layout : segments) {
+      if (exposure ? HasExposedBase(layout, exposure->last_base) : HasHeavilyTruncatedBase(layout))
+        return StartCommand({file, layout.index}, /*is_for_truncation=*/!exposure);
+    }
+    if (segments.size() == kRewritePageSegmentCount && segments.back().index != UINT32_MAX) {
+      record->first_index = segments.back().index + 1;
+      transaction.Put(std::move(key), *record);
+      transaction.Submit();
+      return ScheduleReview(file, 0s);
+    }
+    if (exposure) {
+      // A newer base may have been truncated meanwhile.
+      inode->exposure.reset();
+      StoreInode(transaction, *inode);
+      transaction.Put(std::move(key), RewriteRecord());
+      transaction.Submit();
+      ScheduleReview(file, kTruncationDelay);
+      return on_rewritten_(file);
+    }
+  }
+  files_.erase(file);
+  if (!record) return;
+  transaction.Erase(std::move(key));
+  transaction.Submit();
+}
+
+void BaseRewriter::StartCommand(SegmentId segment, bool is_for_truncation) {
+  FileState& file = files_.at(segment.file);
+  if (std::exchange(file.segment_index, segment.index) != segment.index) file.command_count = 0;
+  std::vector<const DiskInfo*> disks;
+  for (const DiskInfo& disk : cluster_.committed_map().disks) {
+    if (disk.is_up) disks.push_back(&disk);
+  }
+  if (disks.empty()) return ScheduleReview(segment.file, kRequestTimeout);
+  const Address& address = disks[executor_.GenerateRandom() % disks.size()]->address;
+  SendCommand(
+      address,
+      {.segment = segment, .command_id = executor_.GenerateRandom(), .is_for_truncation = is_for_truncation});
+}
+
+void BaseRewriter::SendCommand(const Address& address, const MigrateSegmentRequest& request) {
+  SendRequest(
+      transport_, address, request, kRequestTimeout,
+      lifetime_.Guard([this, address, request](const Result<MigrateSegmentReply>& reply) {
+        if (reply && !reply->is_complete) return SendCommand(address, request);
+        const FileId file = request.segment.file;
+        // A reader may have begun to wait during the command.
+        const auto record = Transaction(state_).Get<RewriteRecord>(MakeKey(Table::kRewrite, file));
+        const Duration max_delay = record && record->has_exposure ? kMaxExposureRetryDelay : kMaxRetryDelay;
+        // Also after a success, which need not have replaced the base.
+        ScheduleReview(
+            file, ComputeBackoff(executor_, files_.at(file).command_count++, kFirstRetryDelay, max_delay));
+      }));
+}
+
+}  // namespace fairfs

@@ -1,0 +1,49 @@
+// Makes storage servers encode the bases with dead bytes again. Runs on the leader.
+#pragma once
+
+#include <set>
+
+#include "metadata/cluster_state.h"
+#include "protocol/migration_messages.h"
+
+namespace fairfs {
+
+// It takes each RewriteRecord to its end, whichever leader has logged it. See metadata/dead_bytes.h.
+class BaseRewriter {
+ public:
+  // Runs when the removal of a file's Inode::exposure has been submitted.
+  using Observer = absl::AnyInvocable<void(FileId)>;
+
+  BaseRewriter(SpeculativeState& state, Transport& transport, const ClusterState& cluster,
+               Observer on_rewritten);
+
+  void HandleCommit(const WriteSet& writes);
+
+ private:
+  struct FileState {
+    std::optional<TimePoint> due_time;  // Absent while a command is in progress.
+    uint32_t command_count = 0;         // For `segment_index`.
+    uint32_t segment_index = 0;
+  };
+
+  void RunStep();
+  void ScanEarlierRecords();
+  // Does nothing if `file` is due earlier, or has a command in progress.
+  void QueueFile(FileId file, Duration delay);
+  void ScheduleReview(FileId file, Duration delay);
+  void ReviewFile(FileId file);
+  void SendCommand(const Address& address, const MigrateSegmentRequest& request);
+  void StartCommand(SegmentId segment, bool is_for_truncation);
+
+  SpeculativeState& state_;
+  Executor& executor_;
+  Transport& transport_;
+  const ClusterState& cluster_;
+  Observer on_rewritten_;
+  std::optional<KeyRange> unscanned_records_ = MakePrefixRange(MakeKey(Table::kRewrite));
+  std::map<FileId, FileState> files_;
+  std::set<std::pair<TimePoint, FileId>> queue_;  // By FileState::due_time.
+  Lifetime lifetime_;
+};
+
+}  // namespace fairfs
