@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(fairfs VERSION 0.4.0 LANGUAGES C CXX)
+project(fairfs VERSION 0.5.0 LANGUAGES C CXX)
 
 option(FAIRFS_BUILD_TESTS "Build the tests, the simulator and the tools" ON)
 option(FAIRFS_PORTABLE "Build only the client, for scripts/package.sh --portable" OFF)

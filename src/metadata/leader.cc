@@ -41,6 +41,8 @@ Result<void> RestrictCredentials(const Peer& peer, const GroupVerifier& verifier
   std::erase_if(credentials.groups, is_foreign);
   credentials.omitted_groups = peer.groups;
   credentials.omitted_groups.push_back(peer.gid);
+  // A group that the process claims denies even while the user database cannot confirm it.
+  std::ranges::copy(credentials.unverified_groups, std::back_inserter(credentials.omitted_groups));
   verifier.ApplyRecentLookup(credentials);
   std::ranges::sort(credentials.groups);
   std::erase_if(credentials.omitted_groups, [&](uint32_t gid) {

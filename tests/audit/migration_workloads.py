@@ -373,7 +373,7 @@ def check_modelled(calls):
 
 
 def is_permitted_error(call):
-    """Whether docs/pools.md or docs/known-issues.md permits the error of `call` at its stage."""
+    """Whether docs/pools.md or the README's known issues permit the error of `call` at its stage."""
     stage, error = call.get("stage"), call["error"]
     is_timeout = error == errno.errorcode[errno.ETIMEDOUT]
     # HANG290: a hole waits for the group. Only modelled files, whose keys are numbers, have holes.

@@ -1,4 +1,4 @@
-// Each test shows a known bug, and fails once that is fixed. docs/known-issues.md lists them.
+// Each test shows a known bug, and fails once that is fixed. The README lists them.
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 

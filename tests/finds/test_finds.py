@@ -11,7 +11,7 @@ DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = DIRECTORY.parents[1]
 TIMEOUT_S = 420
 BUG_EXIT_STATUS = 1
-OPEN_STATES = ("open", "race")
+OPEN_STATES = ("open", "race", "slow")
 ROWS = [line.split() for line in (DIRECTORY / "bugs.txt").read_text().splitlines() if line[:1].isalpha()]
 
 
@@ -24,7 +24,7 @@ def get_script_path(name):
 
 
 def make_parameter(bug_id, state, name, *arguments):
-    marks = [pytest.mark.manual] if state == "manual" else []
+    marks = [pytest.mark.manual] if state in ("manual", "slow") else []
     if state in OPEN_STATES:
         reason = f"{bug_id} is open"
         marks.append(pytest.mark.xfail(raises=BugShownError, strict=state == "open", reason=reason))
@@ -77,6 +77,6 @@ def test_table_names_every_script():
 
 
 def test_known_issues_list_exactly_the_open_bugs():
-    section = (REPOSITORY / "docs/known-issues.md").read_text()
+    section = (REPOSITORY / "README.md").read_text().partition("## Known issues")[2]
     listed_ids = set(re.findall(r"\b(?:LOSS|WRONG|SEC|HANG|SHARE|OTHER)\d+\b", section))
     assert listed_ids == {bug_id for bug_id, state, *_ in ROWS if state in OPEN_STATES}
