@@ -193,9 +193,13 @@ Coroutine GroupReplica::ExpireEvictions(ExpireEvictionsRequest request, Callback
     result = MakeError(ErrorCode::kUnavailable, "a member of group {} is being backfilled", info.id);
   if (!result) co_return done(ForwardError(result));
   ExpireEvictionsRecord record{info.id, std::move(request.objects)};
-  // Such an object stays anyway, and its records hide the data ends from before a truncation.
+  // Such objects stay anyway. Their records hide the data ends from before a truncation, or show that the
+  // extents of a lost epoch follow the base; see MayPrecedeBase.
   std::erase_if(record.objects, [&](const ObjectExpiry& expiry) {
-    return GetObjectGeneration({info.id, expiry.file, expiry.segment}) != 0;
+    const ObjectId object{info.id, expiry.file, expiry.segment};
+    if (GetObjectGeneration(object) != 0) return true;
+    const ObjectSummary summary = group_->disk.GetStore().FindObject(object).value_or(ObjectSummary());
+    return info.first_intact_epoch != Epoch{} && (summary.data_bytes != 0 || summary.extent_digest != 0);
   });
   const Result<EmptyReply> stored =
       co_await AwaitCallback<EmptyReply>([&](auto resume) { StoreExpiry(record, std::move(resume)); });

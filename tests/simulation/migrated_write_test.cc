@@ -278,14 +278,19 @@ class LostGroupTest : public MigratedFileFixture {
     return cluster_->storage_hosts()[map.disks[disk.value].server.value];
   }
 
-  // Leaves a former member of the group at offset 0 with the present data, while `update` replaces that. Both
+  // Leaves a former member of the group at `offset` with the present data, while `update` replaces that. Both
   // present members then lose their flash drives, and the former one returns.
-  void LoseGroupExceptForOldCopy(const std::function<void()>& update) {
-    StorageHost& former_host = GetMemberHost(0, 1);
+  void LoseGroupExceptForOldCopy(const std::function<void()>& update, uint64_t offset = 0) {
+    LeaveOnlyOldCopy(update, offset);
+    AcceptLoss();
+  }
+
+  void LeaveOnlyOldCopy(const std::function<void()>& update, uint64_t offset = 0) {
+    StorageHost& former_host = GetMemberHost(offset, 1);
     former_host.Kill();
     RunFor(30s);
     update();
-    const std::array hosts{&GetMemberHost(0, 0), &GetMemberHost(0, 1)};
+    const std::array hosts{&GetMemberHost(offset, 0), &GetMemberHost(offset, 1)};
     for (StorageHost* host : hosts) {
       host->CutPower();
       host->disks().back().Wipe();
@@ -293,7 +298,6 @@ class LostGroupTest : public MigratedFileFixture {
     }
     RunFor(3s);
     former_host.Start();
-    AcceptLoss();
   }
 
   void AppendAndTruncate() {
@@ -446,6 +450,26 @@ TEST_F(LostGroupTest, OldCopyOfAReopenedBaseGivesAnErrorAndDoesNotMigrate) {
     RunFor(2s);
   }
   EXPECT_ERROR(Read(reader, 100, 4), ErrorCode::kCorrupt);
+}
+
+class LostGroupExpiryTest : public LostGroupTest {
+ protected:
+  static constexpr Duration kExpiryInterval = 5min;
+
+  LostGroupExpiryTest() { expiry_interval_ = kExpiryInterval; }
+};
+
+TEST_F(LostGroupExpiryTest, SurvivingOverwriteOutlastsTheExpiryOfEvictionRecords) {
+  Migrate();
+  data_ = MakeData(data_.size(), 2);
+  PutFile(data_);
+  // The record of the group with the base's last unit never expires.
+  const GroupId lost_group = groups_.at(2 * kMiB);
+  LoseGroupExceptForOldCopy([] {}, 2 * kMiB);
+  ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+  RunFor(3 * kExpiryInterval);
+  ASSERT_NE(cluster_->GetStatus().value().map.groups[lost_group.value].expiry_version, 0);
+  ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
 }
 
 TEST_F(LostGroupTest, BaseWhoseEvictionNeverEndsKeepsTheRetiredUnitsOfItsPredecessor) {
