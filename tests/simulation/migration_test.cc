@@ -115,11 +115,12 @@ class MigrationScenario : public Scenario {
         .used_bytes;
   }
 
-  void ChangeMode(uint32_t mode) {
-    const SetAttributesRequest request{
-        .context = {.id = {ClientId{++last_client_id_}, 1, 1}}, .path = MakeFilePath(0), .mode = mode};
+  template <typename Request>
+  void CallAsRoot(Request request) {
+    request.context = {.id = {ClientId{++last_client_id_}, 1, 1}};
     ASSERT_OK(cluster_->CallServer(cluster_->FindLeader()->GetAddress(), request));
   }
+  void ChangeMode(uint32_t mode) { CallAsRoot(SetAttributesRequest{.path = MakeFilePath(0), .mode = mode}); }
 
   // Sends `request` as a user without any key.
   template <typename Request>
@@ -555,6 +556,25 @@ TEST_F(MigrationScenario, NewReaderGetsNoCapabilityWhileChunksHaveDeadBytes) {
     Run(1, removal);
     ChangeMode(0644);
     ASSERT_OK(OpenAsOtherUser());
+    EXPECT_THAT(ListBasesWithChunks(), ElementsAre(testing::Gt(old_base)));
+  }
+}
+
+TEST_F(MigrationScenario, NameInAnotherDirectoryExposesNoDeadBytes) {
+  const PathReference destination{.path = "public/file"};
+  for (const bool is_link : {false, true}) {
+    TearDown();
+    StartCluster();
+    ASSERT_OK(cluster_->MigrateFile(0));
+    const BaseId old_base = ListBases().at(0).id;
+    Run(1, MakeWrite(0, 8));
+    CallAsRoot(MakeNodeRequest{.path = {.path = "public"}, .mode = 0755});
+    if (is_link) {
+      CallAsRoot(LinkRequest{.source = MakeFilePath(0), .destination = destination});
+    } else {
+      CallAsRoot(RenameRequest{.source = MakeFilePath(0), .destination = destination});
+    }
+    ASSERT_OK(CallAsOtherUser(OpenRequest{.path = destination}));
     EXPECT_THAT(ListBasesWithChunks(), ElementsAre(testing::Gt(old_base)));
   }
 }
