@@ -40,7 +40,7 @@ std::vector<std::string> ListPlacementProblems(const ClusterMap& map) {
     if (const size_t count = CountActiveDomains(map, pools); count < table.code.GetWidth()) {
       problems.push_back(fmt::format(
           "data with the code {} needs {} failure domains, but pool {} has {}; add domains, or run `fairfs "
-          "migrate /` with a narrower code",
+          "migrate /` with a narrower code, and `fairfs trash empty /` for removed files",
           code, table.code.GetWidth(), GetPoolName(map, pools.front()), count));
     }
   }

@@ -341,7 +341,8 @@ void ChunkReader::FailRead(PendingRead& read) {
     const auto is_lost = [&](const Source& source) {
       const auto has_lost_piece = [&](DiskId disk) {
         const DiskInfo* info = map_cache_.map().FindDisk(disk);
-        return std::ranges::count(source.lossy_disks, disk) != 0 || (info != nullptr && info->is_given_up);
+        return std::ranges::count(source.lossy_disks, disk) != 0 ||
+               (info != nullptr && (info->is_given_up || IsAbandoned(*info)));
       };
       const auto holders = ListHolders(set->members[source.chunk.member_index]);
       return std::ranges::count_if(holders, has_lost_piece) == std::ssize(holders) && !source.data;

@@ -31,7 +31,7 @@ std::set<DiskId> ListAwaitedDisks(const ClusterMap& map) {
       if (!table.is_used || CountUnavailableMembers(map, set) <= table.code.parity_count) continue;
       for (const CodeSetMember& member : set.members) {
         for (const DiskId disk : member.ListHolders()) {
-          if (!map.disks[disk.value].is_up) disks.insert(disk);
+          if (!map.disks[disk.value].is_up && !IsAbandoned(map.disks[disk.value])) disks.insert(disk);
         }
       }
     }

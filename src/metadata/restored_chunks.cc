@@ -157,8 +157,8 @@ bool RestoredChunks::RecordChunks(DiskId disk, const std::vector<ChunkSummary>& 
       const bool is_orphan = state == BaseState::kDeleting || !inode || !inode->NeedsAudit();
       // A later backup may need these chunks, so no other code may get the id of their table.
       const CodeTableId table = chunk.id.set.table;
-      if (is_orphan &&
-          (cluster_.map().FindCodeTable(table) != nullptr || !reserved_tables_.insert(table).second))
+      if (is_orphan && (!inventory_.tables_with_orphans.insert(table).second ||
+                        cluster_.map().FindCodeTable(table) != nullptr))
         continue;
       undescribed_bases_.emplace_back(&bases_[id])->is_orphan = is_orphan;
     }

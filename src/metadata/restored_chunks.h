@@ -58,7 +58,6 @@ class RestoredChunks {
   Transport& transport_;
   ClusterState& cluster_;
   ChunkInventory inventory_;
-  std::set<CodeTableId> reserved_tables_;  // Those that have a FoundBase::is_orphan.
   TimePoint next_page_time_;
   absl::btree_set<BaseId> committed_bases_;  // Those that have a chunk.
   std::map<BaseId, FoundBase> bases_;

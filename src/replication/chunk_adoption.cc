@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "erasure/set_health.h"
+#include "erasure/set_placement.h"
 #include "replication/code_table_editor.h"
 
 namespace fairfs {
@@ -20,7 +22,16 @@ std::map<ChunkId, std::vector<DiskId>> GroupLocations(const FoundBase& found) {
   return disks;
 }
 
-bool IsAbandoned(const DiskInfo& disk) { return !disk.is_up && disk.mode == DiskMode::kRemoved; }
+// After an earlier restore, the id of `table` may have served another code or pool. The pools of the base's
+// disks alone do not show that, because a disk can change its pool.
+bool IsInTable(const ClusterMap& map, const FoundBase& found, const CodeSetTable& table) {
+  if (found.description.base.code != table.code) return false;
+  const std::vector<DiskId> member_disks = ListMemberDisks(table);
+  return std::ranges::any_of(found.locations, [&](const ChunkLocation& location) {
+    return map.disks[location.disk.value].pool == table.pool ||
+           std::ranges::binary_search(member_disks, location.disk);
+  });
+}
 
 std::map<CodeTableId, TableNeeds> ListTableNeeds(const ClusterMap& map, const ChunkInventory& inventory,
                                                  std::span<const FoundBase* const> bases) {
@@ -36,19 +47,29 @@ std::map<CodeTableId, TableNeeds> ListTableNeeds(const ClusterMap& map, const Ch
       const BaseRecord& base = found->description.base;
       const CodeSetTable* table = map.FindCodeTable(base.sets.table);
       const TableNeeds first_needs =
-          table != nullptr && table->is_used
+          table != nullptr && (table->is_used || IsInTable(map, *found, *table))
               ? TableNeeds{table->code, table->pool}
               : TableNeeds{base.code, map.disks[found->locations.front().disk.value].pool};
       TableNeeds& needs = tables.try_emplace(base.sets.table, first_needs).first->second;
       if (needs.code == base.code) needs.set_count = std::max<size_t>(needs.set_count, base.sets.ring_size);
     }
   }
+  // The disks' reports would otherwise make such a table used with the sets of the backup.
+  for (const CodeTableId id : inventory.tables_with_orphans) {
+    if (const CodeSetTable* table = map.FindCodeTable(id))
+      tables.try_emplace(id, TableNeeds{table->code, table->pool});
+  }
   return tables;
 }
 
 class SetBuilder {
  public:
-  SetBuilder(const ClusterMap& map, const ChunkInventory& inventory) : map_(map), inventory_(inventory) {}
+  SetBuilder(const ClusterMap& map, const ChunkInventory& inventory) : map_(map), inventory_(inventory) {
+    for (const auto& [id, holders] : inventory.members) {
+      for (const HeldChunks& held : holders)
+        holder_pools_.emplace(id.set.table, map.disks[held.disk.value].pool);
+    }
+  }
 
   // `old` is null, or the set that `table` had with the same code.
   CodeSet BuildSet(const CodeSetTable& table, uint32_t set_index, const CodeSet* old) {
@@ -67,8 +88,8 @@ class SetBuilder {
     std::vector<DiskId> chosen_disks;
     for (const size_t index : order) {
       CodeSetMember& member = set.members[index];
-      member.disk = ChooseDisk(table.pool, chunks[index].holders,
-                               old != nullptr ? &old->members[index] : nullptr, chosen_disks);
+      member.disk = ChooseDisk(table, chunks[index].holders, old != nullptr ? &old->members[index] : nullptr,
+                               chosen_disks);
       chosen_disks.push_back(member.disk);
       member.previous_disks = chunks[index].holders;
       std::erase(member.previous_disks, member.disk);
@@ -114,17 +135,23 @@ class SetBuilder {
   }
 
   // A member without chunks keeps its disk or gets the next suitable one. A later pass balances the table.
-  DiskId ChooseDisk(PoolId pool, const std::vector<DiskId>& holders, const CodeSetMember* old,
+  // A removed disk is better than one in a pool without chunks of `table`, which would follow it there.
+  DiskId ChooseDisk(const CodeSetTable& table, const std::vector<DiskId>& holders, const CodeSetMember* old,
                     const std::vector<DiskId>& chosen_disks) {
-    using Flaws = std::array<bool, 5>;  // The worst first.
+    using Flaws = std::array<bool, 6>;  // The worst first.
     std::optional<std::pair<Flaws, DiskId>> best;
     const auto consider_disk = [&](DiskId id) {
       const DiskInfo& disk = map_.disks[id.value];
       const bool shares_domain = std::ranges::any_of(chosen_disks, [&](DiskId other) {
         return map_.disks[other.value].failure_domain == disk.failure_domain;
       });
-      const Flaws flaws{std::ranges::count(chosen_disks, id) != 0, disk.mode == DiskMode::kRemoved,
-                        disk.pool != pool, shares_domain, !disk.IsPlaceable()};
+      const bool is_in_other_pool = disk.pool != table.pool;
+      const Flaws flaws{std::ranges::count(chosen_disks, id) != 0,
+                        is_in_other_pool && !holder_pools_.contains({table.id, disk.pool}),
+                        disk.mode == DiskMode::kRemoved,
+                        is_in_other_pool,
+                        shares_domain,
+                        !disk.IsPlaceable()};
       if (!best || flaws < best->first) best = {flaws, id};
     };
     std::ranges::for_each(holders, consider_disk);
@@ -137,6 +164,7 @@ class SetBuilder {
 
   const ClusterMap& map_;
   const ChunkInventory& inventory_;
+  std::set<std::pair<CodeTableId, PoolId>> holder_pools_;
   size_t cursor_ = 0;
 };
 

@@ -33,6 +33,7 @@ struct HeldChunks {
 struct ChunkInventory {
   std::set<DiskId> listed_disks;
   std::map<MemberId, std::vector<HeldChunks>> members;
+  std::set<CodeTableId> tables_with_orphans;
 };
 
 // True if each code set of the base lacks no more chunks than it has parity members.

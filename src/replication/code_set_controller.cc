@@ -101,7 +101,7 @@ void CodeSetController::PlanRelease(const CodeSetTable& table, CodeTableEditor& 
   uint64_t counted_version = UINT64_MAX;
   for (const DiskInfo& disk : map_.disks) {
     const MemberCounts& counts = disks_.GetCounts(disk.id);
-    if (counts.member_count + counts.leaving_count == 0) continue;
+    if (counts.member_count + counts.leaving_count == 0 || IsAbandoned(disk)) continue;
     const ChunkReport& report = disks_.GetReport(disk.id);
     const auto get_table = [](const StoredMember& member) { return member.id.set.table; };
     if (!disk.is_up || std::ranges::binary_search(report.stored_members, table.id, {}, get_table)) return;

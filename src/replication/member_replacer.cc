@@ -13,6 +13,8 @@ namespace {
 // Instead of kMemberReplacementDelay, for a set that cannot lose another member.
 constexpr Duration kCriticalReplacementDelay = 15s;
 constexpr Duration kUnlimitedDelay = Duration::max() / 2;
+// A previous disk that takes a member back keeps this much free, so two full disks do not alternate.
+constexpr uint64_t kMinFreePercent = 10;
 
 void VisitUsedMembers(const ClusterMap& map, absl::FunctionRef<void(MemberId, const CodeSetMember&)> visit) {
   for (const CodeSetTable& table : map.code_tables) {
@@ -157,13 +159,21 @@ class MemberReplacer {
     return best;
   }
 
+  bool HasSpaceToComplete(const DiskInfo& holder, MemberId id) const {
+    const uint64_t missing_bytes = disks_.EstimateMemberBytes(editor_.GetSet(id.set), id.set) -
+                                   disks_.GetStoredMember(holder.id, id).byte_count;
+    return disks_.monitor().GetFreeBytes(holder) >=
+           missing_bytes + holder.capacity_bytes / 100 * kMinFreePercent;
+  }
+
   std::optional<DiskId> ChooseTarget(MemberId id, bool needs_space) {
     const JoinRule rule = editor_.GetJoinRule(id);
     if (const std::optional<DiskId> target = FindTarget(id, rule, needs_space)) return target;
     // The disk that a move has left may take the member back.
     for (const DiskId previous : editor_.FindMember(id)->previous_disks) {
       const DiskInfo& disk = map_.disks[previous.value];
-      if (!needs_space && disk.IsPlaceable() && rule.Allows(disk)) return previous;
+      if (disk.IsPlaceable() && rule.Allows(disk) && (!needs_space || HasSpaceToComplete(disk, id)))
+        return previous;
     }
     disks_.PostponeSearch();
     return std::nullopt;
@@ -202,8 +212,7 @@ void PlanMemberChanges(ChunkDisks& disks, CodeTableEditor& editor, std::vector<D
   // A table that was unused does not hold back the removal of its disks, and may be used again.
   std::set<DiskId> removed_disks;
   for (const DiskInfo& disk : editor.map().disks) {
-    if (disk.mode == DiskMode::kRemoved && !disk.is_up && disks.GetCounts(disk.id).leaving_count != 0)
-      removed_disks.insert(disk.id);
+    if (IsAbandoned(disk) && disks.GetCounts(disk.id).leaving_count != 0) removed_disks.insert(disk.id);
   }
   if (!removed_disks.empty()) RecordLostChunks(removed_disks, /*is_given_up=*/true, editor);
   for (const DiskId id : disks.TakeReturnedDisks()) replacer.RestoreMembers(editor.map().disks[id.value]);

@@ -1,4 +1,6 @@
 // Restores of metadata backups from before, during and between migrations.
+#include "admin/stripe_health.h"
+#include "erasure/set_health.h"
 #include "protocol/chunk_messages.h"
 #include "protocol/eviction_messages.h"
 #include "simulation/migrated_file_fixture.h"
@@ -75,6 +77,22 @@ class MigrationRestoreTest : public MigratedFileFixture {
     dropped_type_ = ListChunksRequest::kType;
     RunFor(3s);
     ASSERT_OK(cluster_->RestoreMetadata(backup));
+  }
+
+  // Restores `backup` with a forced attachment, while the hard disks of the first hosts are dead.
+  void RestoreWithDeadDisks(const MemoryStoreImage& backup, uint32_t dead_count) {
+    for (uint32_t host = 0; host < dead_count; ++host)
+      cluster_->storage_hosts()[host].disks().front().Disconnect();
+    RestoreWithoutListing(backup);
+    dropped_type_.reset();
+    while (cluster_->GetStatus().value().are_code_tables_detached) RunFor(10ms);
+  }
+
+  std::vector<DiskInfo> ListUsedChunkDisks() {
+    ClusterMap map = cluster_->GetStatus().value().map;
+    const std::vector<uint32_t> member_counts = CountHeldMembers(map);
+    std::erase_if(map.disks, [&](const DiskInfo& disk) { return member_counts[disk.id.value] == 0; });
+    return map.disks;
   }
 
   std::string data_ = MakeData(4 * kMiB + 1000, 1);
@@ -193,6 +211,74 @@ TEST_F(MigrationRestoreTest, ChunksHaveLeftTheDisksOfTheBackup) {
     Overwrite(0, data_.size(), seed + 1);
     Migrate();
     cluster_->storage_hosts()[3 + seed % 3].CutPower();
+    ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+  }
+}
+
+TEST_F(MigrationRestoreTest, ChunksThatAForcedAttachmentGivesUpGiveAnError) {
+  StartCluster();
+  PutFile(data_);
+  Migrate();
+  RestoreWithDeadDisks(BackUp(), /*dead_count=*/5);
+  EXPECT_ERROR(Read(Open(AddUser(), /*is_writable=*/false), 0, data_.size()), ErrorCode::kCorrupt);
+  EXPECT_THAT(ListAwaitedDisks(cluster_->GetStatus().value().map), testing::IsEmpty());
+}
+
+TEST_F(MigrationRestoreTest, ChunksOfDeadHardDisksAreNotRebuiltOnFlash) {
+  StartCluster(/*seed=*/1, ErasureCode{4, 2});
+  PutFile(data_);
+  Migrate();
+  RestoreWithDeadDisks(BackUp(), /*dead_count=*/1);
+  RunFor(1min);
+  EXPECT_TRUE(std::ranges::none_of(ListUsedChunkDisks(), &DiskInfo::is_flash));
+  ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+}
+
+TEST_F(MigrationRestoreTest, TableWithOnlyOrphansIsRebuiltBeforeItIsUsed) {
+  StartCluster(/*seed=*/1, ErasureCode{1, 1});
+  const MemoryStoreImage backup = BackUp();
+  PutFile(data_);
+  Migrate();
+  for (uint32_t host = 0; host < 3; ++host) {
+    ASSERT_OK(cluster_->SetDiskMode(GetDisk(host).id, DiskMode::kDraining));
+    TakeOutDrainedDisk(host);
+  }
+  RestoreWithDeadDisks(backup, /*dead_count=*/0);
+  for (int count = 0; count < 200; ++count, RunFor(50ms)) {
+    ASSERT_TRUE(std::ranges::none_of(ListUsedChunkDisks(), IsAbandoned));
+    ASSERT_EQ(cluster_->GetStatus().value().stripes.lost_count, 0);
+  }
+}
+
+TEST_F(MigrationRestoreTest, TableThatIsTooWideForTheRemainingDisksIsReleased) {
+  StartCluster(/*seed=*/1, ErasureCode{4, 2});
+  PutFile(data_);
+  Migrate();
+  RestoreWithDeadDisks(BackUp(), /*dead_count=*/1);
+  SetCode({2, 1});
+  Migrate();
+  RunFor(3min);
+  std::vector<std::string> problems;
+  DescribeStripes(cluster_->GetStatus().value(), problems);
+  EXPECT_THAT(problems, testing::IsEmpty());
+  ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+}
+
+TEST_F(MigrationRestoreTest, PoolKeepsItsCodeIfADiskWithLaterChunksHasLeftIt) {
+  data_.resize(5000);
+  for (uint32_t host = 0; host < 6; ++host) {
+    SCOPED_TRACE(fmt::format("host {}", host));
+    StartCluster();
+    PutFile(data_);
+    const MemoryStoreImage backup = BackUp();
+    const PoolId pool = GetDisk(host).pool;
+    const std::optional<CodeTableId> table = cluster_->GetStatus().value().map.FindPool(pool)->code_table;
+    Migrate();
+    cluster_->storage_hosts()[host].SetPool("other");
+    RestoreWithDeadDisks(backup, /*dead_count=*/0);
+    const ClusterMap map = cluster_->GetStatus().value().map;
+    EXPECT_EQ(map.FindPool(pool)->code_table, table);
+    EXPECT_EQ(map.FindCodeTable(table.value())->pool, pool);
     ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
   }
 }
