@@ -48,7 +48,11 @@ def plan_transfer(
     root = posixpath.commonpath([posixpath.dirname(path) if is_into_directory else path for path in roots])
     paths = expand_patterns(source_filesystem, source, recursive, max_depth)
     if not recursive or max_depth is not None:
-        paths = [path for path in paths if not source_filesystem.isdir(path)]
+        # Only the directories above `max_depth` are copied. Nothing else creates the parents of the files.
+        listed_paths = set(top_paths) if recursive else set()
+        if recursive and max_depth is not None and max_depth > 1:
+            listed_paths.update(expand_patterns(source_filesystem, source, recursive, max_depth - 1))
+        paths = [path for path in paths if path in listed_paths or not source_filesystem.isdir(path)]
     top_copy = destination_filesystem._strip_protocol(destination)
     names = [posixpath.relpath(path, root) for path in paths]
     copies = [top_copy if name == "." else posixpath.join(top_copy, name) for name in names]
