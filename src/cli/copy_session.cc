@@ -95,8 +95,10 @@ std::optional<int> FindNamedDescriptor(const std::string& path) {
   fs::path current = fs::absolute(path, error);
   for (int count = 0; count < kMaxSymlinkCount && fs::is_symlink(current, error); ++count) {
     int descriptor = 0;
-    if (fs::canonical(current.parent_path(), error) ==
-            fmt::format("/proc/{}/fd", fs::read_symlink("/proc/self", error).native()) &&
+    const fs::path directory = fs::canonical(current.parent_path(), error);
+    const fs::path process = fs::canonical("/proc/self", error);
+    if (directory.filename() == "fd" &&
+        (directory.parent_path() == process || directory.parent_path().parent_path() == process / "task") &&
         absl::SimpleAtoi(current.filename().native(), &descriptor)) {
       return descriptor;
     }

@@ -22,6 +22,7 @@ struct LocalSource {
   FileDescriptor descriptor;
   struct stat status {};
   std::string path;
+  bool is_inherited = false;  // Like a redirected standard input. It is a stream whatever its file type.
 
   uint32_t GetKeptSetIdBits(const FileAttributes& copy) const {
     return fairfs::GetKeptSetIdBits({.mode = status.st_mode, .uid = status.st_uid, .gid = status.st_gid},
@@ -86,7 +87,7 @@ class Uploader {
         CheckDistinct({source->descriptor.get()}, remote, "the source and destination are one file"));
     const PathReference temporary = MakeTemporaryPath(remote);
     return Publish(temporary, remote,
-                   S_ISREG(source->status.st_mode)
+                   S_ISREG(source->status.st_mode) && !source->is_inherited
                        ? WriteFile(*source, temporary, source->status.st_mode & kPermissionBits)
                        : WriteStream(*source, temporary, remote));
   }
@@ -111,6 +112,8 @@ class Uploader {
         runtime_.CallMetadata(StatRequest{.path = remote.reference}, session_.options());
     if (!replaced && replaced.error().code != ErrorCode::kNotFound) return ForwardError(replaced);
     if (!replaced || replaced->type != FileType::kRegular) {
+      if (S_ISREG(source.status.st_mode))
+        return WriteFile(source, temporary, source.status.st_mode & kPermissionBits);
       const mode_t mask = umask(0);
       umask(mask);
       return WriteFile(source, temporary, 0644 & ~mask);
@@ -274,6 +277,7 @@ Result<void> PutPath(Client& client, const CopyArguments& arguments) {
   const Result<std::shared_ptr<LocalSource>> source = MakeSource(
       descriptor ? dup(*descriptor) : open(arguments.source.c_str(), O_RDONLY | O_CLOEXEC), arguments.source);
   if (!source) return ForwardError(source);
+  (*source)->is_inherited = descriptor.has_value();
   const bool is_directory = S_ISDIR((*source)->status.st_mode);
   if (is_directory && !arguments.is_recursive) {
     return MakeError(ErrorCode::kIsDirectory, "{} is a directory; use -r", arguments.source);
