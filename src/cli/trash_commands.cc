@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <atomic>
 #include <iostream>
+#include <map>
 #include <ranges>
 #include <set>
 
@@ -111,12 +112,36 @@ Result<FileAttributes> RestoreEntry(ClientRuntime& runtime, const TrashNode& nod
       RestoreTrashRequest{.key = entry.key, .destination = FileId{node.parent->existing->inode}});
 }
 
+// Returns the entry of `parent`, which must not exist, that gives `child` the permissions that protected it.
+const TrashEntry& FindParentEntry(const TrashNode& parent, const TrashEntry& child) {
+  const auto original = std::ranges::find(parent.entries, child.key.directory.value,
+                                          [](const TrashEntry& entry) { return entry.attributes.inode; });
+  if (original->may_restore && !original->is_restored) return *original;
+  // A later removal may be that of its restored copy, whose permissions count instead.
+  return *std::find_if(parent.entries.begin(), original, [](const TrashEntry& entry) {
+    return IsDirectory(entry) && entry.may_restore && !entry.is_restored;
+  });
+}
+
+// Adds the missing directories that lead to `entries`. Where these lay in several directories of one path,
+// the latest is chosen.
+void AddParentEntries(const std::deque<TrashNode>& nodes,
+                      std::map<const TrashNode*, const TrashEntry*>& entries) {
+  for (const TrashNode& node : std::views::reverse(nodes)) {
+    const auto child = entries.find(&node);
+    if (child == entries.end() || node.parent->existing) continue;
+    const TrashEntry& candidate = FindParentEntry(*node.parent, *child->second);
+    const TrashEntry*& chosen = entries[node.parent];
+    if (chosen == nullptr || chosen->key.sequence < candidate.key.sequence) chosen = &candidate;
+  }
+}
+
 // Restores the latest removal of each path that is free, and the directories that lead to it.
 Result<void> RestoreTrash(Client& client, const TrashArguments& arguments) {
   ClientRuntime& runtime = GetRuntime(client);
   Result<Selection> selection = SelectEntries(client, arguments);
   if (!selection) return ForwardError(selection);
-  std::set<const TrashNode*> directories;
+  std::map<const TrashNode*, const TrashEntry*> entries;
   std::vector<const TrashNode*> files;
   std::set<const TrashNode*>
       superseded_nodes;  // A file has had their path, or that of a directory above, since.
@@ -134,16 +159,15 @@ Result<void> RestoreTrash(Client& client, const TrashArguments& arguments) {
       continue;
     }
     if (is_file) files.push_back(&node);
-    for (const TrashNode* next = is_file ? node.parent : &node;
-         !next->existing && directories.insert(next).second;)
-      next = next->parent;
+    entries[&node] = latest;
   }
+  AddParentEntries(selection->nodes, entries);
 
   Totals totals;
   for (TrashNode& node : selection->nodes) {
-    if (!directories.contains(&node)) continue;
-    const Result<FileAttributes> restored =
-        RestoreEntry(runtime, node, *std::ranges::find_if(node.entries, IsDirectory));
+    const auto entry = entries.find(&node);
+    if (entry == entries.end() || !IsDirectory(*entry->second)) continue;
+    const Result<FileAttributes> restored = RestoreEntry(runtime, node, *entry->second);
     if (restored) node.existing = *restored;
     FAIRFS_RETURN_IF_ERROR(totals.Record(node.path, restored));
   }
