@@ -57,15 +57,6 @@ std::optional<TemporaryName> ParseTemporaryName(std::string_view name) {
   return std::nullopt;
 }
 
-// Keeps each "..", which may follow a symlink.
-std::string NormalizeAbsolutePath(const std::string& path) {
-  std::string normalized = "/";
-  for (const std::string& name : std::vector<std::string>(absl::StrSplit(path, '/', absl::SkipEmpty()))) {
-    if (name != ".") normalized = JoinPath(normalized, name);
-  }
-  return normalized;
-}
-
 // Whether the error is particular to one entry, so that the others can still be copied.
 bool AffectsOneEntry(ErrorCode code) {
   return ClassifyError(code) == ErrorClass::kPermanent && code != ErrorCode::kNoSpace;
@@ -132,9 +123,10 @@ class ArchiveCopier {
       if (path.ends_with('/')) return MakeError(ErrorCode::kNotDirectory, "{} is not a directory", path);
       return CopyInto(*source, open_parent(), name);
     }
-    Result<std::string> source_path = Source::MakeAbsolutePath(arguments_.source);
+    if (!is_directory) return CopyInto(*source, target, source_name);
+    // A symlink in the argument may lead to another source in a later run.
+    const Result<std::string> source_path = Source::FindCanonicalPath(session_, arguments_.source);
     if (!source_path) return ForwardError(source_path);
-    *source_path = NormalizeAbsolutePath(*source_path);
     if (!target) {
       const Result<bool> is_created = CreateTopDirectory(open_parent(), name, *source_path);
       if (!is_created) return ForwardError(is_created);
@@ -144,13 +136,13 @@ class ArchiveCopier {
     }
     if (target->attributes().type != FileType::kDirectory)
       return MakeError(ErrorCode::kNotDirectory, "{} is not a directory", path);
-    if (!is_directory) return CopyInto(*source, target, source_name);
     if (copies_contents) return CopyDirectory(*source, *target, /*is_new=*/false, 0);
     const Result<std::string> marker = target->GetExtendedAttribute(std::string(kArchiveSourceAttribute));
     if (!marker && !AffectsOneEntry(marker.error().code)) return ForwardError(marker);
     if (marker && *marker == *source_path) return CopyDirectory(*source, *target, /*is_new=*/false, 0);
     // This is either another source, or the same one under another path, and a wrong guess overwrites files.
-    if (marker && GetBaseName(*marker) == source_name) {
+    if (marker &&
+        (GetBaseName(*marker) == source_name || GetBaseName(*marker) == GetBaseName(*source_path))) {
       return MakeError(ErrorCode::kAlreadyExists,
                        "{} is a copy of {}, and not of {}; copy {} to update it, or name another destination",
                        path, *marker, *source_path, JoinPath(arguments_.source, "."));

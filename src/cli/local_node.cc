@@ -54,9 +54,9 @@ Result<LocalNode> LocalNode::Open(CopySession&, const std::string& path) {
   return Adopt(open(path.c_str(), O_PATH | O_CLOEXEC), path);
 }
 
-Result<std::string> LocalNode::MakeAbsolutePath(const std::string& path) {
+Result<std::string> LocalNode::FindCanonicalPath(CopySession&, const std::string& path) {
   std::error_code error;
-  std::string absolute_path = std::filesystem::absolute(path, error);
+  std::string absolute_path = std::filesystem::canonical(path, error);
   if (error) return MakeSystemError(error.value(), "cannot find the absolute path of " + path);
   return absolute_path;
 }

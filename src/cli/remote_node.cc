@@ -1,4 +1,7 @@
+#include <absl/strings/str_split.h>
 #include <sys/stat.h>
+
+#include <deque>
 
 #include "cli/tree_node.h"
 #include "client/threaded_client.h"
@@ -26,6 +29,34 @@ Result<RemoteNode> RemoteNode::MakeEntry(const std::string& name,
 Result<RemoteNode> RemoteNode::Open(CopySession& session, const std::string& path) {
   const RemoteNode node(session, path, {});
   return node.MakeEntry("", node.Call(StatRequest{.path = {.path = path}, .follow_symlink = true}));
+}
+
+Result<std::string> RemoteNode::FindCanonicalPath(CopySession& session, const std::string& path) {
+  constexpr int kMaxSymlinkCount = 40;
+  const RemoteNode node(session, path, {});
+  std::deque<std::string> names = absl::StrSplit(path, '/', absl::SkipEmpty());
+  std::string resolved;  // Empty for the root.
+  for (int symlink_count = 0; !names.empty();) {
+    const std::string name = std::move(names.front());
+    names.pop_front();
+    if (name == ".." && !resolved.empty()) resolved.resize(resolved.rfind('/'));
+    if (name == "." || name == "..") continue;
+    const PathReference next{.path = fmt::format("{}/{}", resolved, name)};
+    const Result<FileAttributes> attributes = node.Call(StatRequest{.path = next, .follow_symlink = false});
+    if (!attributes) return ForwardError(attributes);
+    if (attributes->type != FileType::kSymlink) {
+      resolved = next.path;
+      continue;
+    }
+    if (++symlink_count > kMaxSymlinkCount)
+      return MakeError(ErrorCode::kSymlinkLoop, "{} has more than {} symlinks", path, kMaxSymlinkCount);
+    const Result<std::string> target = RemoteNode(session, next.path, *attributes).ReadLink();
+    if (!target) return ForwardError(target);
+    if (target->starts_with('/')) resolved.clear();
+    const std::vector<std::string> target_names = absl::StrSplit(*target, '/', absl::SkipEmpty());
+    names.insert(names.begin(), target_names.begin(), target_names.end());
+  }
+  return resolved.empty() ? "/" : resolved;
 }
 
 Result<std::vector<DirectoryEntry>> RemoteNode::List() const {

@@ -36,7 +36,8 @@ class LocalNode {
   // Follows symlinks.
   static Result<LocalNode> Open(CopySession& session, const std::string& path);
   // Returns `path` from the root, without resolving symlinks.
-  static Result<std::string> MakeAbsolutePath(const std::string& path);
+  // Returns the absolute path without symlinks, "." and "..".
+  static Result<std::string> FindCanonicalPath(CopySession& session, const std::string& path);
   // Takes `descriptor`, which is negative if a system call has just failed.
   static Result<LocalNode> Adopt(int descriptor, const std::string& path);
 
@@ -89,7 +90,7 @@ class RemoteNode {
       : session_(&session), path_(std::move(path)), attributes_(attributes) {}
 
   static Result<RemoteNode> Open(CopySession& session, const std::string& path);
-  static Result<std::string> MakeAbsolutePath(const std::string& path) { return '/' + path; }
+  static Result<std::string> FindCanonicalPath(CopySession& session, const std::string& path);
 
   const std::string& path() const { return path_; }
   const FileAttributes& attributes() const { return attributes_; }
