@@ -183,6 +183,9 @@ Result<SegmentLayout> AllocateSegment(Operation& operation, Inode& inode, uint32
   if (!layout && layout.error().code == ErrorCode::kNoSpace) {
     operation.space_demand = {inode.GetId(), GetSegmentRange(index, inode.segment_size).begin};
     operation.space_demand->AddAllowedDisks(operation.cluster, inode);
+  } else if (!layout && layout.error().code == ErrorCode::kUnavailable) {
+    operation.space_demand =
+        FindOutageDemand(operation.cluster, inode, GetSegmentRange(index, inode.segment_size).begin);
   }
   if (!layout) return layout;
   // Its objects may have eviction records from before a truncation.

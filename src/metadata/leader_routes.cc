@@ -34,9 +34,10 @@ absl::flat_hash_map<MessageType, Leader::Route> Leader::BuildRoutes() {
           } else {
             reply = leader.Serve(operation, *request);
           }
-          if (!reply && reply.error().code == ErrorCode::kNoSpace && operation.space_demand &&
+          if (!reply && operation.space_demand &&
               leader.trash_reclaimer_.ReclaimForRequest(operation.transaction, operation.context.id.client,
-                                                        *operation.space_demand))
+                                                        *operation.space_demand) &&
+              reply.error().code == ErrorCode::kNoSpace)
             return MakeError(ErrorCode::kUnavailable, "the trash is being reclaimed: {}",
                              reply.error().message);
           if (!reply) return ForwardError(reply);

@@ -34,7 +34,7 @@ struct Operation {
   std::optional<Truncation> awaited_truncation;
   // Set with `blocking_file` if the request waits for the release of this grant.
   std::optional<BufferGrantRecord> blocking_grant;
-  // Set with kNoSpace if the deletion of trash could help.
+  // Set with an error if the deletion of trash could help.
   std::optional<SpaceDemand> space_demand;
   // Set with a success: the mutation has changed nothing, so a retry may be executed again.
   bool is_unlogged = false;

@@ -18,8 +18,10 @@ bool IsMoveRequested(const ClusterState& cluster, const GroupInfo& group) {
          (report != nullptr && std::ranges::count(report->full_members, group.id, &FullMember::group) != 0);
 }
 
-// Whether `group` fits on other disks than `full_disks`, which are up or may return. See GroupMovePlanner.
-bool MayMoveGroup(const ClusterState& cluster, const GroupInfo& group, std::span<const DiskId> full_disks) {
+// Whether `group` fits on other disks than `full_disks`, which are up or, with `includes_down_disks`, may
+// return. See GroupMovePlanner.
+bool MayMoveGroup(const ClusterState& cluster, const GroupInfo& group, std::span<const DiskId> full_disks,
+                  bool includes_down_disks) {
   if (group.is_pinned && group.allowed_servers.empty()) return false;
   const ClusterMap& map = cluster.map();
   const DiskMonitor& monitor = cluster.monitor();
@@ -30,6 +32,7 @@ bool MayMoveGroup(const ClusterState& cluster, const GroupInfo& group, std::span
     for (const DiskInfo& disk : map.disks) {
       if (disk.pool != pool || disk.mode != DiskMode::kActive || !group.IsServerAllowed(disk.server))
         continue;
+      if (!disk.is_up && !includes_down_disks) continue;
       if (group.FindMember(disk.id) != nullptr
               ? std::ranges::count(full_disks, disk.id) == 0
               : monitor.GetFreeBytes(disk) >= group_bytes + disk.capacity_bytes / kCapacityPerHeadroomByte)
@@ -48,6 +51,8 @@ Result<void> ResolveRefusedWrite(Operation& operation, const Inode& inode, const
                                  const MoveSegmentRequest& request) {
   ClusterState& cluster = operation.cluster;
   Result<void> result = operation.mover.MoveRefusedWrite(operation.job, inode, layout, request.offset);
+  if (!result && result.error().code == ErrorCode::kUnavailable)
+    operation.space_demand = FindOutageDemand(cluster, inode, request.offset);
   if (result ? !request.is_persistent || operation.mover.IsMoving(inode.GetId(), layout.index)
              : result.error().code != ErrorCode::kNoSpace)
     return result;
@@ -57,7 +62,9 @@ Result<void> ResolveRefusedWrite(Operation& operation, const Inode& inode, const
     demand.AddDisk(cluster, cluster.map().disks[member.disk.value]);
   // The space is only promised to other writes, or the report is out of date.
   if (demand.disks.empty()) return {};
-  if (MayMoveGroup(cluster, group, demand.disks)) {
+  if (MayMoveGroup(cluster, group, demand.disks, /*includes_down_disks=*/true)) {
+    if (!MayMoveGroup(cluster, group, demand.disks, /*includes_down_disks=*/false))
+      operation.space_demand = demand;
     if (IsMoveRequested(cluster, group))
       return MakeError(ErrorCode::kWouldBlock, "group {} must leave a full disk first", group.id);
     if (!request.is_persistent) return {};  // The refusal may be old, and the next one asks for the move.

@@ -23,6 +23,11 @@ struct SpaceDemand {
   void AddAllowedDisks(const ClusterState& cluster, const Inode& inode);
 };
 
+// For a placement of `inode` that has failed with kUnavailable. Returns a demand if the disks that are up
+// could take the data but for their lack of space, because the others may never return.
+std::optional<SpaceDemand> FindOutageDemand(const ClusterState& cluster, const Inode& inode,
+                                            uint64_t position);
+
 Result<EmptyReply> Execute(Operation& operation, const ReclaimSpaceRequest& request);
 
 }  // namespace fairfs

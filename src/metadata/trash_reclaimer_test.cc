@@ -109,6 +109,23 @@ TEST(TrashReclaimerTest, OutageOfTheEmptierServersDeletesNothing) {
   EXPECT_EQ(cluster.ListTrash().size(), 10);
 }
 
+TEST(TrashReclaimerTest, WriteDoesNotWaitForEmptierServersThatAreDown) {
+  TrashCluster cluster;
+  // Only the disks of a file's layout are told of its deletion.
+  SetLayoutPolicyRequest request{.path = {.path = "/"}};
+  request.policy.servers = {ServerId{2}, ServerId{3}};
+  ASSERT_OK(cluster.client.Call(request));
+  cluster.RemoveFile({3, 4}, 2 * kPercent);
+  const FileId last = cluster.RemoveFile({3, 4}, 2 * kPercent);
+  cluster.SetFreeBytes({3, 4}, 0);
+  cluster.executor.RunFor(2s);
+  cluster.storage->silent_server_count = 2;
+  cluster.executor.RunFor(1min);
+  EXPECT_EQ(cluster.ListTrash().size(), 2);
+  EXPECT_OK(cluster.Allocate({1, 2, 3, 4}));
+  EXPECT_EQ(cluster.ListTrash(), std::set({last}));
+}
+
 TEST(TrashReclaimerTest, FreeFlashDoesNotHideFullHardDisks) {
   TrashCluster cluster(1, {.server_count = 2, .flash_per_server = 1});
   const FileId on_flash = cluster.RemoveFile({1, 3}, 10 * kPercent);
