@@ -24,6 +24,11 @@ Under the lease, the mount now repeats with a backoff.
 `mount/late_write_back_overwrites_acknowledged_write`.
 
 **Cost.** One more round trip before a write-back of few runs, and one background query after a page read or write-back of a file that is open for reading and writing.
-A writer waits for the whole write-back. After a lost lease, a defragmentation or another mapping's joined write-back can give a needless `EIO`.
+A writer waits for the whole write-back. LOSS705 and LOSS706 are needless refusals that this fix caused.
 
-**Open.** Without a limit (after a migration, or within one round trip of the page's read or write-back), a later write of the original value is replaced.
+**Truncations.** A second tester found that late stores outlasted an `O_TRUNC` and an extension, because the hole equals original zeros. A version limit now has the
+file's count of truncations to size 0. A page is refused if that count has risen, or if its segment is gone. Refusing after every change of generation was rejected,
+because an extension changes it too. Tests: `mount/late_write_back_survives_truncation` and `WriteBackTest.LateWriteBackDoesNotUndoTruncationToZero`.
+
+**Open.** Stores over zeros still outlast a truncation to a size above 0 within their segment, if an extension follows. The storage server could compare the hole's version with the limit.
+Without a limit (after a migration, or within one round trip of the page's read or write-back), a later write of the original value is replaced.

@@ -8,4 +8,4 @@
 
 **Test.** `mount/unlock_leaves_other_file_buffered`.
 
-**Cost.** A lock operation waits for its user's write-behind data on the node.
+**Cost.** The release of a lock waits for its user's write-behind data on the node. See SHARE701.

@@ -47,6 +47,7 @@ struct VersionLimit {
   uint64_t generation = 0;  // Of the file.
   GroupId group;
   Version version;  // The lowest one, with no `group`, if the range had no segment.
+  std::optional<uint64_t> zero_truncation_count;  // See FileView. In `generation`, if it is known.
 };
 
 // Which data a write may replace. A write that would replace other data fails with kAlreadyExists.

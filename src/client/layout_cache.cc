@@ -69,6 +69,7 @@ void LayoutCache::InstallView(FileView view, uint64_t request_number) {
   ObserveGeneration(view.generation);
   if (view.generation < generation_) return;
   lost_ranges_ = std::move(view.lost_ranges);
+  zero_truncation_count_ = std::max(zero_truncation_count_, view.zero_truncation_count);
   lost_generations_ = std::move(view.lost_generations);
   if (view.segments.empty()) return;
   const uint32_t recent_index = view.segments.front().index;
@@ -102,6 +103,7 @@ uint32_t LayoutCache::GetStripeUnit(uint64_t offset) const {
 void LayoutCache::ObserveGeneration(uint64_t generation) {
   if (generation <= generation_) return;
   generation_ = generation;
+  zero_truncation_count_.reset();
   layouts_.clear();
 }
 

@@ -45,6 +45,8 @@ class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
   // Those of the view that supplied the cached layouts.
   const std::vector<GenerationRange>& lost_generations() const { return lost_generations_; }
   const std::vector<ByteRange>& lost_ranges() const { return lost_ranges_; }
+  // Absent until a view of `generation` has supplied it.
+  std::optional<uint64_t> zero_truncation_count() const { return zero_truncation_count_; }
 
   // `view` must be valid. A view of an older generation is ignored.
   void InstallView(FileView view, uint64_t request_number = 0);
@@ -90,6 +92,7 @@ class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
   ClientContext& context_;
   const SegmentSize segment_size_;
   uint64_t generation_ = 0;
+  std::optional<uint64_t> zero_truncation_count_;
   std::vector<GenerationRange> lost_generations_;
   std::vector<ByteRange> lost_ranges_;
   std::map<uint32_t, Entry> layouts_;

@@ -20,15 +20,36 @@ constexpr uint64_t kMaxPrefetchedSegmentCount = 2;
 
 constexpr size_t kMaxExtentCount = 1 << 20;
 
-// A lock can guard any file of its user. So this waits for the buffered writes of the locked file and of the
-// files that the user has open for writing, and for the announcements of the latter.
-void WaitForGuardedWrites(const HandleAccess& access, const Deadline& deadline, Callback<void> done) {
+// Whether `lock` releases or downgrades a lock of its owner that has `mode`.
+bool EndsLock(const SharedFile& file, const FileLock& lock, LockMode mode) {
+  const auto is_ended = [&](const FileLock& held) {
+    return held.mode == mode && held.kind == lock.kind && held.owner == lock.owner && held.begin < lock.end &&
+           lock.begin < held.end;
+  };
+  return lock.mode != LockMode::kExclusive && lock.mode != mode &&
+         std::ranges::any_of(file.lock_holders, [&](const auto& holder) {
+           return std::ranges::any_of(holder->locks(), is_ended);
+         });
+}
+
+// Waits for the buffered writes of the locked file. A lock can guard other files, so its end also waits for
+// the buffered writes and the announcements of those that its user has open for writing; with a shared lock,
+// only in the same job.
+void WaitForGuardedWrites(const HandleAccess& access, const FileLock& lock, const Deadline& deadline,
+                          Callback<void> done) {
   const ClientContext& context = access.file->context;
   if (!context.has_buffered_writes) return done({});
+  const bool is_exclusive = EndsLock(*access.file, lock, LockMode::kExclusive);
+  if (!is_exclusive && !EndsLock(*access.file, lock, LockMode::kShared))
+    return WaitForBufferedWrites(access.file, deadline, std::move(done));
+  const auto is_guarded = [&](const HandleState& writer) {
+    return writer.caller().credentials.uid == access.handle->caller().credentials.uid &&
+           (is_exclusive || writer.capability().job == access.handle->capability().job);
+  };
   std::vector<std::shared_ptr<SharedFile>> files = {access.file};
   for (const auto& [id, file] : context.open_files) {
     if (file != access.file && (!file->write_behind.IsEmpty() || !file->write_lease->IsAnnounced()) &&
-        file->write_lease->HasHandleOfUser(access.handle->caller().credentials.uid))
+        file->write_lease->HasHandle(is_guarded))
       files.push_back(file);
   }
   RunConcurrentLoop(
@@ -184,6 +205,15 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
                           Callback<std::vector<VersionLimit>> done) override {
     if (const Result<void> checked = CheckAccess(); !checked)
       return context_.PostResult(std::move(done), ForwardError(checked));
+    done = [layouts = access_.file->layouts,
+            done = std::move(done)](Result<std::vector<VersionLimit>> limits) mutable {
+      if (!limits) return done(std::move(limits));
+      for (VersionLimit& limit : *limits) {
+        if (limit.generation == layouts->generation())
+          limit.zero_truncation_count = layouts->zero_truncation_count();
+      }
+      done(std::move(limits));
+    };
     StartVersionQuery(access_, ranges, MakeDeadline(options), TrackOperation(std::move(done)));
   }
 
@@ -401,7 +431,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     // it is not a tracked operation.
     const Deadline deadline = MakeDeadline(options);
     WaitForGuardedWrites(
-        access_, deadline,
+        access_, lock, deadline,
         [access = access_, lock, wait, deadline, done = std::move(done)](Result<void> flushed) mutable {
           if (!flushed) return done(std::move(flushed));
           access.file->write_lease->WaitForAnnouncement(deadline, [access, lock, wait, deadline,

@@ -30,9 +30,8 @@ void WriteLease::RemoveHandle(const HandleState& handle) {
     context_.leases.Release({file_, LeaseKind::kWrite, std::exchange(grant_number_, 0)});
 }
 
-bool WriteLease::HasHandleOfUser(uint32_t uid) const {
-  return std::ranges::any_of(handles_,
-                             [&](const auto& handle) { return handle->caller().credentials.uid == uid; });
+bool WriteLease::HasHandle(absl::FunctionRef<bool(const HandleState&)> predicate) const {
+  return std::ranges::any_of(handles_, [&](const auto& handle) { return predicate(*handle); });
 }
 
 void WriteLease::RecordGrant(const LeaseTicket& ticket, const LeaseGrant& grant) {

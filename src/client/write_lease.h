@@ -18,7 +18,7 @@ class WriteLease : public std::enable_shared_from_this<WriteLease> {
   void AddHandle(std::shared_ptr<HandleState> handle, const LeaseTicket& ticket, const LeaseGrant& grant);
   void RemoveHandle(const HandleState& handle);
   size_t GetHandleCount() const { return handles_.size(); }
-  bool HasHandleOfUser(uint32_t uid) const;
+  bool HasHandle(absl::FunctionRef<bool(const HandleState&)> predicate) const;
   void Revoke() { generation_ = 0; }
   // For a new epoch or handle id: lists this writer at the leader, and announces what it wrote after that had
   // given up on it.

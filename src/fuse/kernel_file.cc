@@ -108,6 +108,8 @@ void KernelFile::RemoveHandle(const MountHandle& handle) {
 SavedFile KernelFile::Save() const {
   SavedFile saved{.attributes = attributes_, .is_unbounded = IsUnbounded(), .page_end = page_end_};
   saved.attributes.size = size();
+  for (const auto& [begin, end] : fragmented_ranges_.ranges())
+    saved.fragmented_ranges.push_back({begin, end});
   return saved;
 }
 
@@ -116,6 +118,7 @@ void KernelFile::Restore(const SavedFile& saved, std::vector<std::shared_ptr<Mou
   for (const auto& handle : handles_) handle->kernel = weak_from_this();
   saved.is_unbounded ? size_.SetUnbounded(/*is_applied_by_agent=*/true) : size_.RetireSize(size());
   page_end_ = saved.page_end;
+  for (const ByteRange& range : saved.fragmented_ranges) fragmented_ranges_.Insert(range);
   pages_.RecordPages({0, page_end_});
   UpdateWatch();
 }

@@ -103,6 +103,11 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   // Returns a function that returns whether the lease under which the present pages were read has lasted.
   // Unlike with WatchPages, the file may have been truncated.
   std::function<bool()> WatchPageLease();
+  // Call for each write that may take effect. A tiny one can make the storage server defragment its
+  // neighborhood.
+  void RecordFragments(ByteRange range);
+  // Whether such a defragmentation may have given unchanged bytes of `range` a new version.
+  bool MayBeDefragmented(ByteRange range) const { return fragmented_ranges_.Overlaps(range); }
   // Returns null unless the pages were read under the exclusive lease, and otherwise a function that returns
   // whether that has lasted.
   std::function<bool()> WatchPages();
@@ -289,6 +294,7 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
 
   std::optional<uint64_t> watched_page_end_;
   uint64_t page_end_ = 0;
+  RangeSet fragmented_ranges_;
   bool has_watched_pages_ = false;
   bool has_outdated_pages_ = false;    // They are dropped by the next refresh.
   uint64_t exclusive_generation_ = 0;  // Nonzero while all pages have been read under one exclusive lease.

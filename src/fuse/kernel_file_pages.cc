@@ -13,6 +13,9 @@ constexpr Duration kMaxPageReadTime = 1s;
 // How long a page is kept that was read without a lease, while no metadata server answered.
 constexpr Duration kUnleasedPageLifetime = 1s;
 constexpr Duration kVersionQueryTimeout = kFileLeaseDuration;  // A close waits for the query.
+// A Defragmenter examines the kMinStripeUnit around a write only if that has at most this many bytes.
+constexpr uint64_t kMaxTinyWriteSize = 256;
+constexpr size_t kMaxFragmentedRangeCount = 16384;
 
 }  // namespace
 
@@ -174,6 +177,18 @@ void KernelFile::EndWriteBack(uint64_t offset, std::string_view data, bool is_st
   pages_.EndWriteBack(offset, data, is_stored);
 }
 
+// A write is split at the boundaries of stripe units, so its first or last part can be tiny too.
+void KernelFile::RecordFragments(ByteRange range) {
+  if (range.begin >= range.end) return;
+  for (const uint64_t offset : {range.begin, range.end - 1}) {
+    const ByteRange block{AlignDown(offset, kMinStripeUnit),
+                          AlignDown(offset, kMinStripeUnit) + kMinStripeUnit};
+    const ByteRange part = Intersect(range, block);
+    if (part.end - part.begin <= kMaxTinyWriteSize) fragmented_ranges_.Insert(block);
+  }
+  if (fragmented_ranges_.ranges().size() > kMaxFragmentedRangeCount) fragmented_ranges_.Insert(kWholeFile);
+}
+
 void KernelFile::ScheduleVersionQuery() {
   if (exclusive_generation_ == 0 || std::exchange(is_querying_versions_, true)) return;
   context_.executor.Post([self = shared_from_this()] { self->QueryVersionLimits(); });
@@ -231,6 +246,7 @@ std::shared_ptr<void> KernelFile::TrackFilledPages(uint64_t offset, std::string_
 void KernelFile::BypassPages(ByteRange range, absl::AnyInvocable<void(Callback<void>)> write,
                              Callback<void> done) {
   const auto changed = changed_pages_.insert(changed_pages_.end(), AlignToPages(range));
+  RecordFragments(range);
   reader_.DiscardData(*changed);
   Callback<void> finish = [self = shared_from_this(), changed,
                            done = std::move(done)](const Result<void>& written) mutable {

@@ -39,6 +39,7 @@ KernelFile::Write KernelFile::RegisterWrite(uint32_t thread_id, uint64_t offset,
                     .event_count = event_count_,
                     .is_extending = IsExact() && end > size() && length != 0};
   write_ends_.insert(end);
+  RecordFragments({offset, end});
   reader_.DiscardData(*write.changed_pages);
   if (write.is_extending && (policy_.has_parallel_writers() || CountWritableHandles() >= kMinCrowdSize))
     AllowParallelWrites();

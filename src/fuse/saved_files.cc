@@ -43,8 +43,12 @@ void OpenFileTable::Save(SavedMount& saved) const {
     pages.VisitPages([&, id = id](uint64_t offset, const std::string& bytes) {
       saved.pages.push_back({id, offset, bytes});
       if (const std::optional<VersionLimit> limit = pages.FindVersionLimit(offset))
-        saved.version_limits.push_back(
-            {id, {offset, offset + getpagesize()}, limit->generation, limit->group, limit->version});
+        saved.version_limits.push_back({id,
+                                        {offset, offset + getpagesize()},
+                                        limit->generation,
+                                        limit->group,
+                                        limit->version,
+                                        limit->zero_truncation_count});
     });
   }
 }
@@ -101,7 +105,8 @@ void OpenFileTable::Restore(const SavedMount& saved) {
   for (const SavedVersionLimit& limit : saved.version_limits) {
     OriginalPages& pages = files_.at(limit.file).kernel->pages().originals();
     pages.TakeUnversionedRanges();
-    pages.RecordVersionLimit({limit.range, limit.generation, limit.group, limit.version});
+    pages.RecordVersionLimit(
+        {limit.range, limit.generation, limit.group, limit.version, limit.zero_truncation_count});
   }
 }
 

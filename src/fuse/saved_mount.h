@@ -56,6 +56,7 @@ struct SavedFile {
   uint64_t page_end = 0;
   std::vector<SavedDescriptor> descriptors;
   bool follows_capability_removal = false;
+  std::vector<ByteRange> fragmented_ranges;  // See KernelFile::MayBeDefragmented.
 };
 
 // An entry of OriginalPages. These are not part of SavedFile, whose size has only 32 bits.
@@ -67,11 +68,14 @@ struct SavedPage {
 
 // The VersionLimit of the SavedPages in `range`.
 struct SavedVersionLimit {
+  static constexpr size_t kRequiredFieldCount = 5;
+
   FileId file;
   ByteRange range;
   uint64_t generation = 0;
   GroupId group;
   Version version;
+  std::optional<uint64_t> zero_truncation_count;
 };
 
 struct SavedDirectoryName {

@@ -41,10 +41,12 @@ class WriteBackTest : public testing::Test {
     ASSERT_TRUE(RunUntil([&] { return *is_written; }));
   }
 
-  void Store(uint64_t page_index, const std::string& data) {
+  void Store(uint64_t page_index, const std::string& data) { Store(mapper_, page_index, 0, data); }
+
+  void Store(SimulatedMount& mount, uint64_t page_index, size_t position, const std::string& data) {
     const auto is_stored = std::make_shared<bool>();
-    mapper_.kernel().AccessPage(page_index, [=](std::string& page, uint64_t) {
-      page.replace(0, data.size(), data);
+    mount.kernel().AccessPage(page_index, [=](std::string& page, uint64_t) {
+      page.replace(position, data.size(), data);
       return *is_stored = true;
     });
     ASSERT_TRUE(RunUntil([&] { return *is_stored; }));
@@ -61,6 +63,15 @@ class WriteBackTest : public testing::Test {
     Write(offset, std::move(data));
     is_cut_off_ = drops_queries_ = false;
     Sync();
+  }
+
+  // The writer's mount does not learn of the new size, so only its handle may be used afterwards.
+  void Truncate(uint64_t size) {
+    bool is_truncated = false;
+    writer_.handle().Truncate(size, /*grow_only=*/false, {}, [&](const Result<FileAttributes>& attributes) {
+      is_truncated = attributes.has_value();
+    });
+    ASSERT_TRUE(RunUntil([&] { return is_truncated; }));
   }
 
   std::string Read(uint64_t offset, size_t length) {
@@ -134,6 +145,64 @@ TEST_F(WriteBackTest, LateWriteBackWithoutVersionLimitComparesBytes) {
   EXPECT_EQ(Read(0, 6), ".X..cd");
   EXPECT_EQ(Read(getpagesize(), 6), "ab..cd");
   EXPECT_EQ(CountFailures(), 1);
+}
+
+TEST_F(WriteBackTest, OwnDefragmentationRefusesNoLateWriteBack) {
+  Store(8, ".");
+  for (size_t offset = 0; offset < 8UL * getpagesize(); offset += 64) {
+    Store(mapper_, offset / getpagesize(), offset % getpagesize(), "x");
+    Sync();
+  }
+  Store(8, "stored");
+  is_cut_off_ = true;
+  cluster_.scheduler().RunFor(2 * kLeaseExpiryTime);
+  is_cut_off_ = false;
+  Sync();
+  EXPECT_EQ(Read(8UL * getpagesize(), 7), "stored.");
+  EXPECT_EQ(CountFailures(), 0);
+}
+
+TEST_F(WriteBackTest, LateWriteBackAfterTinyWriteKeepsAllOfLaterWrite) {
+  Store(1, "x");
+  Sync();
+  Store(mapper_, 0, 1, "a");
+  WriteDuringPartition(0, "X.Y");
+  EXPECT_EQ(Read(0, 4), "X.Y.");
+  EXPECT_EQ(CountFailures(), 1);
+}
+
+TEST_F(WriteBackTest, LateWriteBackStoresBetweenStoresOfOtherMapping) {
+  Store(mapper_, 0, 96, "AAAAAAAA");
+  is_cut_off_ = true;
+  for (size_t position = 0; position < 512; position += 64) Store(writer_, 0, position, "B.BBBBBB");
+  writer_.kernel().WriteBackDirtyPages();
+  ASSERT_TRUE(RunUntil([&] { return !writer_.kernel().HasUnwrittenStores(); }));
+  is_cut_off_ = false;
+  Sync();
+  EXPECT_EQ(Read(64, 8) + Read(96, 8), "B.BBBBBBAAAAAAAA");
+  EXPECT_EQ(CountFailures(), 0);
+}
+
+TEST_F(WriteBackTest, LateWriteBackDoesNotUndoTruncationToZero) {
+  Write(0, std::string(8, '\0'));
+  Store(0, "earlier!");
+  is_cut_off_ = true;
+  Truncate(0);
+  Truncate(getpagesize());
+  is_cut_off_ = false;
+  Sync();
+  EXPECT_EQ(Read(0, 8), std::string(8, '\0'));
+}
+
+TEST_F(WriteBackTest, LateWriteBackSurvivesExtension) {
+  Write(0, std::string(8, '\0'));
+  Store(0, "earlier!");
+  is_cut_off_ = true;
+  Truncate(2 * kPageCount * getpagesize());
+  is_cut_off_ = false;
+  Sync();
+  EXPECT_EQ(Read(0, 8), "earlier!");
+  EXPECT_EQ(CountFailures(), 0);
 }
 
 }  // namespace
