@@ -73,7 +73,7 @@ void BufferGrantTable::GrantBuffering(Operation& operation, const OpenRequest& r
   if (!IsBufferingRequested(request, reply)) return;
   const FileId file{reply.file.attributes.inode};
   Result<Inode> inode = LoadInode(operation.transaction, file);
-  // A writer whose session has expired can still write until a truncation fences it.
+  // A writer whose session has expired may have writes in flight.
   if (!inode || inode->has_lost_writer || inode->writer_count > own_handle_count + 1) return;
   const Result<HandleRecord> handle = LoadHandle(operation, file, reply.handle);
   const BufferGrantRecord grant =

@@ -9,6 +9,7 @@
 #include "metadata/buffer_grants.h"
 #include "metadata/cluster_state.h"
 #include "metadata/dead_bytes.h"
+#include "metadata/lost_writers.h"
 #include "metadata/operations.h"
 #include "metadata/paths.h"
 #include "metadata/refused_write.h"
@@ -401,9 +402,8 @@ Result<EmptyReply> Execute(Operation& operation, const CloseRequest& request) {
       SetChargedBytes(transaction, *inode, std::max(inode->charged_bytes, inode->attributes.size));
     }
     if (report.modification_time) ApplyWriteTime(operation, *inode, *handle, *report.modification_time);
-    inode->has_lost_writer |= report.has_unknown_outcome;
     inode->is_unwritten &= report.data_end == 0 && !report.has_unknown_outcome;
-    if (report.has_unknown_outcome) inode->writer_loss_time = transaction.time();
+    if (report.has_unknown_outcome) RecordLostWriter(transaction, *inode);
   }
   if (request.keep_open) {
     StoreInode(transaction, *inode);

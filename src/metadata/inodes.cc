@@ -180,7 +180,8 @@ Result<void> AllocateInode(Transaction& transaction, Inode& inode) {
 
 void CreateRootIfMissing(Transaction& transaction) {
   if (transaction.Get<Counters>(MakeKey(Table::kCounters))) return;
-  transaction.Put(MakeKey(Table::kCounters), Counters{.recount_end = 0, .uses_default_codes = true});
+  transaction.Put(MakeKey(Table::kCounters),
+                  Counters{.recount_end = 0, .uses_default_codes = true, .lost_writer_cursor = UINT64_MAX});
   Inode root{.attributes = {.type = FileType::kDirectory, .mode = S_ISVTX | ACCESSPERMS},
              .parent = kRootDirectory};
   FAIRFS_CHECK(AllocateInode(transaction, root).has_value());

@@ -114,6 +114,7 @@ Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, L
                [this](FileId file) { ResumeBlockedRequests(file); }),
       migrations_(state_, transport, cluster_, [this](FileId file) { ResumeBlockedRequests(file); }),
       expirer_(state_, transport, cluster_, options.expiry_interval),
+      lost_writers_(state_, transport, cluster_, trimmer, leases_.fences()),
       disk_witness_(executor, transport, replica, poller, cluster_.committed_map()) {
   Transaction transaction(state_);
   CreateRootIfMissing(transaction);
@@ -368,6 +369,7 @@ void Leader::HandleCommit(const WriteSet& writes) {
   jobs_.HandleCommit(writes);
   shared_handles_.HandleCommit(writes);
   reclaimer_.HandleCommit(writes);
+  lost_writers_.HandleCommit(writes);
   migrations_.HandleCommit(writes);
   queue_.SetJobTable(jobs_.GetTable());
   queue_.StartNextBatch();

@@ -10,6 +10,7 @@
 #include "metadata/job_activity.h"
 #include "metadata/job_registry.h"
 #include "metadata/log_trimmer.h"
+#include "metadata/lost_writers.h"
 #include "metadata/migration_table.h"
 #include "metadata/object_reclaimer.h"
 #include "metadata/operation.h"
@@ -110,6 +111,7 @@ class Leader {
   RestoreAuditor auditor_;
   MigrationTable migrations_;
   EvictionExpirer expirer_;
+  LostWriterSettler lost_writers_;
   DiskWitness disk_witness_;
   ReportClock report_clock_{state_, poller_.EstimateReportTime()};
 

@@ -4,6 +4,7 @@
 
 #include "common/concurrent_loop.h"
 #include "metadata/base_auditor.h"
+#include "metadata/data_end_query.h"
 #include "metadata/deletion_witnesses.h"
 #include "metadata/inodes.h"
 
@@ -16,7 +17,6 @@ constexpr size_t kMaxBackgroundAuditCount = 128;
 constexpr size_t kSegmentsPerStep = 32;
 constexpr size_t kQueryConcurrency = 32;
 constexpr size_t kSegmentConcurrency = 4;
-constexpr Duration kQueryTimeout = 2s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr size_t kErasuresPerStep = 1024;
 // A restore raises a generation by 2^20 for each second since the last one, and a truncation or move by one.
@@ -248,20 +248,7 @@ void RestoreAuditor::QueryObject(const ObjectId& object, uint64_t generation, Ca
   const GroupInfo* group = map.FindGroup(object.group);
   if (group == nullptr || cluster_.is_awaiting_attachment())
     return done(MakeError(ErrorCode::kUnavailable, "group {} is not attached", object.group));
-  const DiskInfo& primary = map.disks[group->members.front().disk.value];
-  DataEndRequest request{{.object = object,
-                          .disk = primary.id,
-                          .epoch = group->epoch,
-                          .generation = generation,
-                          .capability = {.file = object.file, .job = kUrgentJob, .is_readable = true}}};
-  // The primary's heartbeats do not prove that it accepts connections from this host.
-  auto relay = [this, request, address = map.disks[group->members.back().disk.value].address,
-                done = std::move(done)](Result<DataEndReply> direct) mutable {
-    if (direct) return done(std::move(direct));
-    request.target.is_relayed = true;
-    SendRequest(transport_, address, request, kQueryTimeout, std::move(done));
-  };
-  SendRequest(transport_, primary.address, request, kQueryTimeout, lifetime_.Guard(std::move(relay)));
+  QueryDataEnd(transport_, lifetime_, map, object, generation, std::move(done));
 }
 
 void RestoreAuditor::RecordObject(const Inode& inode, const SegmentLayout& layout, const DataEndReply& reply,

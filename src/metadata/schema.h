@@ -45,6 +45,7 @@ enum class Table : char {
   kSegment = 's',       // file, index: SegmentLayout; for segment 0 only after a move or with bases
   kTruncation = 't',    // file: TruncationRecord
   kBackupObject = 'u',  // file, backup id, segment, group: BackupObjectRecord
+  kLostWriter = 'v',    // file: FileTime, for each inode with has_lost_writer; see lost_writers.h
   kExtendedAttribute = 'x',  // file, name: string
   kRewrite = 'w',            // file: RewriteRecord
   kExpiry = 'y',             // base: ExpiryRecord
@@ -69,7 +70,7 @@ constexpr bool IsObserved(Table table) {
          table == Table::kAccount || table == Table::kDisk || table == Table::kGroup ||
          table == Table::kJob || table == Table::kJobTableHeader || table == Table::kDeletion ||
          table == Table::kTruncation || table == Table::kPastMembership || table == Table::kPool ||
-         table == Table::kAttempt || table == Table::kSharedHandle;
+         table == Table::kAttempt || table == Table::kSharedHandle || table == Table::kLostWriter;
 }
 
 // The first fields of SegmentLayout.
@@ -280,6 +281,7 @@ struct Counters {
   std::optional<Duration> lowest_trash_min_age;  // That any directory has had.
   // From a restore until the disks' chunks are listed: the code tables do not say where chunks are.
   bool are_code_tables_detached = false;
+  uint64_t lost_writer_cursor = 0;  // Files from this id on may be missing in Table::kLostWriter.
 };
 
 struct BaseLocation {

@@ -3,6 +3,7 @@
 #include "metadata/append_state.h"
 #include "metadata/cluster_state.h"
 #include "metadata/expired_locks.h"
+#include "metadata/lost_writers.h"
 #include "metadata/operations.h"
 
 namespace fairfs {
@@ -370,13 +371,13 @@ size_t SessionTable::ReleasePage(ClientId client) {
       state_.ReportDamage(inode.error());
       return 0;
     }
-    inode->has_lost_writer |= handle.is_writable;
     if (handle.is_writable) {
+      RecordLostWriter(transaction, *inode);
       ExpireAppend(*inode, client);
       // The writer has not reported when it last wrote, and no purge or backup may take the file for
       // unchanged.
       FileAttributes& attributes = inode->attributes;
-      attributes.modification_time = attributes.change_time = inode->writer_loss_time = transaction.time();
+      attributes.modification_time = attributes.change_time = transaction.time();
     }
     RecordExpiredHandle(transaction, client, *inode, GetKeyInteger(key, 1));
     ReleaseHandle(transaction, key, handle, *inode);

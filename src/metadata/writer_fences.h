@@ -22,11 +22,11 @@ class WriterFences {
   void Remove(FencedWriter writer) { start_times_.erase(writer); }
   // Returns HeartbeatReply::fenced_writers. `now` is from the clock that this leader sends in its replies.
   std::vector<FencedWriter> HandleHeartbeat(const HeartbeatRequest& request, ClockReading now);
-
- private:
-  // Every disk that is up or in a group has applied the fences that started before this time.
+  // Every disk that is up or in a group has applied the fences that started before this time, and has
+  // answered the writes that it accepted before it.
   TimePoint GetAppliedTime();
 
+ private:
   Executor& executor_;
   const ClusterMap& map_;
   const WriterTracker& writers_;

@@ -139,8 +139,8 @@ struct HeartbeatRequest {
   uint64_t suspension_version = 0;
   // From the last reply. The silence that the shard tells clients of has not begun before this time.
   ClockReading leader_clock;
-  // That of a reply with fenced writers. The shard has answered all writes that it accepted before that
-  // reply.
+  // That of an earlier reply. The shard has applied its fenced writers, and has answered all writes that it
+  // accepted before that reply.
   ClockReading fence_clock;
   Duration latency{};  // Of the last heartbeat that the leader has answered.
 };

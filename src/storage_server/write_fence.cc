@@ -22,7 +22,7 @@ void WriteFence::Update(std::vector<FencedWriter> writers, ClockReading leader_c
   }
   writers_ = std::move(writers);
   leader_clock_ = leader_clock;
-  if (!writers_.empty() && drains_.size() < kMaxDrainCount)
+  if (drains_.size() < kMaxDrainCount)
     drains_.push_back({std::exchange(write_token_, std::make_shared<char>()), leader_clock});
 }
 

@@ -42,6 +42,7 @@ TEST(FormatPinsTest, MetadataFormatIsUnchanged) {
   pins.AddBytes("key of a removal", MakeTrashKey({FileId{0x0102}, "name", 3}));
   pins.AddBytes("value of a directory entry", Encode(FileId{0x0102}));
   pins.AddBytes("value of a file's groups", Encode(std::vector{GroupId{1}, GroupId{2}}));
+  pins.AddBytes("value of a lost writer", Encode(FileTime(0x0102ns)));
   pins.AddBytes("value of deletion witnesses", Encode(std::vector{DiskId{1}, DiskId{2}}));
   pins.AddBytes("value of an extended attribute", Encode(std::string("value")));
   AddKeys(pins);
