@@ -25,7 +25,7 @@ class Worker final : public MigrationWorker {
                               context_.options().server, running_command_count_));
       }
       StartCommand(key, request.is_for_truncation ? Thoroughness::kTruncatedBases : Thoroughness::kAllBases,
-                   request.may_reclaim_trash);
+                   request.may_reclaim_trash, request.capability.job);
     }
     Command& command = commands_.at(key);
     SendReply(command);
@@ -45,11 +45,11 @@ class Worker final : public MigrationWorker {
     TimerId reply_timer = 0;
   };
 
-  void StartCommand(const CommandKey& key, Thoroughness thoroughness, bool may_reclaim_trash) {
+  void StartCommand(const CommandKey& key, Thoroughness thoroughness, bool may_reclaim_trash, JobId job) {
     Command& command = commands_[key];
     ++running_command_count_;
     command.migration =
-        std::make_unique<SegmentMigration>(context_, key.first, thoroughness, may_reclaim_trash);
+        std::make_unique<SegmentMigration>(context_, key.first, thoroughness, may_reclaim_trash, job);
     command.migration->Run([this, key, &command](const Result<void>& result) {
       --running_command_count_;
       const MigrateSegmentReply reply{/*is_complete=*/true, command.migration->encoded_bytes()};

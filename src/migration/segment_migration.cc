@@ -20,11 +20,12 @@ constexpr uint64_t kMinDataBytesPerStoredZero = 8;
 }  // namespace
 
 SegmentMigration::SegmentMigration(WorkerContext& context, SegmentId segment, Thoroughness thoroughness,
-                                   bool may_reclaim_trash)
+                                   bool may_reclaim_trash, JobId job)
     : context_(context),
       claim_{segment, context.executor().GenerateRandom()},
       thoroughness_(thoroughness),
-      may_reclaim_trash_(may_reclaim_trash) {}
+      may_reclaim_trash_(may_reclaim_trash),
+      job_(job) {}
 
 Coroutine SegmentMigration::Run(Callback<void> done) {
   const ClaimSegmentRequest request{.claim = claim_};
@@ -32,6 +33,7 @@ Coroutine SegmentMigration::Run(Callback<void> done) {
   if (!claimed)
     co_return done(claimed.error().code == ErrorCode::kNotFound ? Result<void>() : ForwardError(claimed));
   segment_ = std::move(*claimed);
+  if (job_ != JobId()) segment_.job = job_;
   Result<void> result;
   {
     const Lifetime renewals;

@@ -9,8 +9,9 @@ namespace fairfs {
 // Must outlive its operation, or be destroyed after the executor has stopped.
 class SegmentMigration {
  public:
+  // The I/O is charged to `job`, or to the file's last writer if that is zero.
   SegmentMigration(WorkerContext& context, SegmentId segment, Thoroughness thoroughness,
-                   bool may_reclaim_trash = false);
+                   bool may_reclaim_trash = false, JobId job = {});
 
   // Succeeds once the chosen ranges are in bases and the groups have dropped them, or if the segment does not
   // exist. After a retryable error, another migration may succeed. `done` runs in a later task, and may
@@ -34,6 +35,7 @@ class SegmentMigration {
   const SegmentClaim claim_;
   const Thoroughness thoroughness_;
   const bool may_reclaim_trash_;
+  const JobId job_;
   ClaimedSegment segment_;
   std::optional<SegmentReader> reader_;
   BaseId attempt_;  // Zero unless one is being written.

@@ -191,8 +191,27 @@ TEST_F(MigrationScenario, ChangesNoAttributeOrQuotaUsage) {
   EXPECT_EQ(describe(), before);
 }
 
+TEST_F(MigrationScenario, CommandIsChargedToItsCaller) {
+  StartCluster();
+  std::set<JobId> caller_jobs;
+  std::set<JobId> jobs;
+  bool is_recording = true;
+  cluster_->network().InterceptOutgoing([&](const InterceptedCall& call) {
+    if (!is_recording) return;
+    if (call.request.type == MigrateSegmentRequest::kType)
+      caller_jobs.insert(Decode<MigrateSegmentRequest>(call.request.body)->capability.job);
+    if (call.request.type == ReadRequest::kType) jobs.insert(Decode<ReadRequest>(call.request.body)->tag.job);
+    if (call.request.type == WriteChunkRequest::kType)
+      jobs.insert(Decode<WriteChunkRequest>(call.request.body)->tag.job);
+  });
+  ASSERT_OK(cluster_->MigrateFile(0));
+  is_recording = false;
+  EXPECT_THAT(caller_jobs, ElementsAre(testing::Ne(JobId())));
+  EXPECT_EQ(jobs, caller_jobs);
+}
+
 TEST_F(MigrationScenario, RequestsAreChargedToTheWriterAndAtMostOneMebibyte) {
-  ClusterOptions options = BuildOptions();
+  ClusterOptions options = BuildOptions(/*is_automatic=*/true);
   options.migration->geometry = {};
   StartCluster(options);
   Run(1, MakeWrite(kSecondSegment, 6 * kMiB));
@@ -208,8 +227,10 @@ TEST_F(MigrationScenario, RequestsAreChargedToTheWriterAndAtMostOneMebibyte) {
     jobs.insert(Decode<WriteChunkRequest>(call.request.body)->tag.job);
     max_length = std::max<uint64_t>(max_length, call.request.payload.size());
   });
-  ASSERT_OK(cluster_->MigrateFile(0));
+  CloseEverywhere();
+  RunFor(30s);
   is_recording = false;
+  EXPECT_EQ(CountObjectBytes(), 0);
   EXPECT_THAT(jobs, ElementsAre(MakeJobId("job1")));
   EXPECT_EQ(max_length, kMiB);
 }
