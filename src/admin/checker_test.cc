@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "common/test_support.h"
+#include "protocol/chunk_repair_messages.h"
 #include "protocol/storage_messages.h"
 #include "replication/peer_messages.h"
 
@@ -24,6 +25,8 @@ class CheckerTest : public testing::Test {
       if (request.first <= kObject) reply.objects.push_back({.object = kObject, .data_bytes = kObjectSize});
       done(std::move(reply));
     });
+    dispatcher_.Register<ListBasesRequest>(
+        [](const Peer&, const auto&, auto done) { done(ListBasesReply()); });
     dispatcher_.Register<ScrubRequest>(
         [this](const Peer&, const ScrubRequest& request, auto done) { done(HandleScrub(request)); });
     address_ = dispatcher_.Listen(*transport_, "127.0.0.1:0").value();

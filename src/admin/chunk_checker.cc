@@ -172,7 +172,6 @@ class ChunkChecker {
   }
 
   void ProbeCommittedBases() {
-    if (std::ranges::none_of(map_.code_tables, &CodeSetTable::is_used)) return;
     StripeProber prober(client_);
     RefreshMap();
     for (std::optional<BaseId> next_base = BaseId(); next_base;) {

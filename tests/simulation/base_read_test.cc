@@ -258,7 +258,7 @@ TEST_F(BaseReadTest, ThirdLossGivesAnErrorAndNoWrongBytes) {
           EXPECT_TRUE(*bytes == data_.substr(offset, kReadSize));
         } else {
           EXPECT_ERROR(bytes, code);
-          if (++error_count == 2 && code != ErrorCode::kCorrupt) break;
+          ++error_count;
         }
       }
       EXPECT_GT(error_count, 0);
