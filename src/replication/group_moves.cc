@@ -30,16 +30,8 @@ std::optional<GroupInfo> GroupMovePlanner::PlanSettledGroup(const GroupInfo& gro
   return next;
 }
 
-std::optional<DiskId> GroupMovePlanner::FindFullMember(const GroupInfo& group) const {
-  if (const DiskReport* report = draft_.monitor.FindReport(draft_.GetDisk(group.members.front()))) {
-    const auto full = std::ranges::find(report->full_members, group.id, &FullMember::group);
-    if (full != report->full_members.end() && group.FindMember(full->disk) != nullptr) return full->disk;
-  }
-  return std::nullopt;
-}
-
 std::optional<DiskId> GroupMovePlanner::FindUnsuitableMember(const GroupInfo& group) const {
-  if (const std::optional<DiskId> full = FindFullMember(group)) return full;
+  if (const std::optional<DiskId> full = draft_.FindFullMember(group)) return full;
   for (const GroupMember& member : group.members) {
     if (draft_.GetDisk(member).pool != group.pool || !group.IsServerAllowed(draft_.GetDisk(member).server))
       return member.disk;
@@ -53,7 +45,7 @@ std::optional<GroupInfo> GroupMovePlanner::PlanRequiredMove(const GroupInfo& gro
   const std::optional<DiskId> leaving = FindUnsuitableMember(effective);
   if (!leaving) return std::nullopt;
   std::optional<GroupInfo> next = PlanMoveFromDisk(group, *leaving);
-  const bool is_full = leaving == FindFullMember(group);
+  const bool is_full = leaving == draft_.FindFullMember(group);
   if (!next && (is_full || draft_.disks[leaving->value].pool != group.pool)) next = PlanGroupDemotion(group);
   if (!next && is_full) full_disks_.insert(*leaving);
   return next;

@@ -27,8 +27,6 @@ class GroupMovePlanner {
   std::vector<GroupInfo> PlanDemotions();
 
  private:
-  // Returns a member that has no space for an overwrite.
-  std::optional<DiskId> FindFullMember(const GroupInfo& group) const;
   // Returns a member that is full, or that is outside the group's pool or allowed servers.
   std::optional<DiskId> FindUnsuitableMember(const GroupInfo& group) const;
   std::optional<GroupInfo> PlanRequiredMove(const GroupInfo& group);

@@ -273,7 +273,9 @@ class GroupRepairPlanner {
     times_.choice_time = draft_.monitor.GetClock();
   }
 
+  // Overwrites on a full member wait for a move, which needs two full copies.
   bool ShouldDeferBackfill(const GroupInfo& group) {
+    if (draft_.FindFullMember(group)) return false;
     return (draft_.monitor.GetClock() < times_.start_time + kBackfillDeferralTime ||
             WaitsOnlyForMaintenance(group)) &&
            draft_.GetPlacement().MayMemberReturn(group);

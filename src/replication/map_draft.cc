@@ -35,6 +35,14 @@ bool MapDraft::IsHealthy(const GroupInfo& group, const GroupMember& member) cons
   return GetDisk(member).is_up && !HasRestarted(member) && !IsDamaged(group, member);
 }
 
+std::optional<DiskId> MapDraft::FindFullMember(const GroupInfo& group) const {
+  if (const DiskReport* report = monitor.FindReport(GetDisk(group.members.front()))) {
+    const auto full = std::ranges::find(report->full_members, group.id, &FullMember::group);
+    if (full != report->full_members.end() && group.FindMember(full->disk) != nullptr) return full->disk;
+  }
+  return std::nullopt;
+}
+
 bool MapDraft::IsSettled(const GroupInfo& group) const {
   return !group.is_merging && group.past_memberships.empty() && group.members.size() == kReplicaCount &&
          GetDisk(group.members[0]).failure_domain != GetDisk(group.members[1]).failure_domain &&

@@ -25,6 +25,8 @@ class MapDraft {
   bool CanStay(const GroupMember& member) const;
   bool IsDamaged(const GroupInfo& group, const GroupMember& member) const;
   bool IsHealthy(const GroupInfo& group, const GroupMember& member) const;
+  // Returns a member that has no space for an overwrite.
+  std::optional<DiskId> FindFullMember(const GroupInfo& group) const;
   bool IsSettled(const GroupInfo& group) const;
   void RecordReport(DiskInfo& disk);
   // Returns `group` as the choice of a disk must see it. The stored group keeps its `allowed_servers`, which

@@ -447,6 +447,18 @@ TEST_F(MembershipControllerTest, MoveOffAFullDiskIsCancelledIfNoDiskHasSpace) {
   EXPECT_TRUE(IsMovable(map_, map_.groups[0]));
 }
 
+TEST_F(MembershipControllerTest, FullSurvivorEndsTheDeferralAndIsReplaced) {
+  StoreGroups({0, 1}, 100 * kMiB);
+  silent_servers_ = {1};
+  RunFor(3s);
+  EXPECT_THAT(map_.groups[0].deferred_disks, testing::ElementsAre(DiskId{2}));
+  reports_[0].full_members = {{GroupId{0}, DiskId{0}}};
+  RunFor(300ms);
+  EXPECT_THAT(map_.groups[0].deferred_disks, testing::IsEmpty());
+  FinishBackfill(2);
+  EXPECT_EQ(DescribeMembers(), "0 2 3?");
+}
+
 // OTHER6, expected to fail.
 TEST_F(MembershipControllerTest, KnownIssueReplacementLeavesTheAllowedServers) {
   map_.groups[0].allowed_servers = {ServerId{0}, ServerId{1}};
