@@ -371,6 +371,7 @@ void Leader::HandleCommit(const WriteSet& writes) {
   reclaimer_.HandleCommit(writes);
   lost_writers_.HandleCommit(writes);
   migrations_.HandleCommit(writes);
+  trash_reclaimer_.HandleCommit(writes);
   queue_.SetJobTable(jobs_.GetTable());
   queue_.StartNextBatch();
   ScheduleExecution();

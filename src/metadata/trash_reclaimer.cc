@@ -1,5 +1,7 @@
 #include "metadata/trash_reclaimer.h"
 
+#include <ranges>
+
 #include "metadata/trash.h"
 
 namespace fairfs {
@@ -20,6 +22,8 @@ constexpr Duration kMeasurementTimeout = 10s;
 constexpr uint64_t kCapacityPerExtraByte = 100;
 // Bytes that remain for longer are in a stale copy, which only a later scan of the disk collects.
 constexpr Duration kMaxDeletionTime = 1min;
+// Deletions outside the trash are tracked only on disks with less than this fraction free.
+constexpr uint64_t kCapacityPerScarceByte = 4;
 // Clients repeat a request more often.
 constexpr Duration kRequestLifetime = 5s;
 constexpr size_t kMaxWaitingRequestCount = 65536;
@@ -40,6 +44,36 @@ TrashReclaimer::TrashReclaimer(SpeculativeState& state, Transport& transport, co
     // Until the attachment, the administrator may still restore a later backup.
     if (!pass_ && !cluster_.is_awaiting_attachment() && (has_demand_ || now >= next_pass_time_)) StartPass();
   });
+}
+
+void TrashReclaimer::HandleCommit(const WriteSet& writes) {
+  const ClusterMap& map = cluster_.committed_map();
+  // The disks that RecordReports has not seen have refused nothing.
+  const auto is_scarce = [&](DiskId id) {
+    return id.value < disks_.size() &&
+           disks_[id.value].reported_free_bytes < map.disks[id.value].capacity_bytes / kCapacityPerScarceByte;
+  };
+  ForEachWrite<DeletionRecord>(writes, Table::kDeletion, [&](std::string_view key, const auto& record) {
+    if (!record) return;
+    const FileId file{GetKeyInteger(key, 0)};
+    for (const GroupId group : record->groups) {
+      for (const GroupMember& member : map.groups.at(group.value).members) {
+        if (!is_scarce(member.disk)) continue;
+        DiskState& disk = disks_[member.disk.value];
+        disk.has_gained_space = true;
+        std::deque<FileId>& files = disk.new_deleted_files;
+        if (files.empty() || files.back() != file) files.push_back(file);
+        if (files.size() > kMaxDeletedFileCount) files.pop_front();
+      }
+    }
+  });
+  bool has_truncation = false;
+  ForEachWrite<TruncationRecord>(writes, Table::kTruncation,
+                                 [&](std::string_view, const auto&) { has_truncation = true; });
+  if (!has_truncation) return;
+  for (const DiskInfo& disk : map.disks) {
+    if (is_scarce(disk.id)) disks_[disk.id.value].has_gained_space = true;
+  }
 }
 
 bool TrashReclaimer::ReclaimForRequest(Transaction& transaction, ClientId client, const SpaceDemand& demand) {
@@ -113,6 +147,13 @@ void TrashReclaimer::StartPass() {
     needed_bytes = std::max(needed_bytes, repair_bytes[info.id.value]);
     if (needed_bytes == 0 && (!info.IsPlaceable() || !pass.pools.contains(info.pool))) continue;
     pass.targets[info.id] = {needed_bytes};
+    const std::deque<FileId> new_files = std::exchange(disk.new_deleted_files, {});
+    for (const FileId file : std::views::reverse(new_files)) {
+      if (disk.deleted_files.size() >= kMaxDeletedFileCount) break;
+      if (std::ranges::count(disk.deleted_files, file) != 0) continue;
+      disk.deleted_files.push_back(file);
+      disk.deletion_time = executor_.GetTime();
+    }
     if (repair_bytes[info.id.value] != 0) disk.scanned_sequence = 0;  // Repairs add bytes to a full disk.
     pass.skipped_sequence = std::min(pass.skipped_sequence, disk.scanned_sequence);
   }

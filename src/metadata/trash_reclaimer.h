@@ -1,6 +1,8 @@
 // Deletes trash before its expiry when disks lack space. journal/trash.md has the reasons.
 #pragma once
 
+#include <deque>
+
 #include "metadata/cluster_state.h"
 #include "metadata/space_deficit.h"
 #include "metadata/space_demand.h"
@@ -15,6 +17,9 @@ class TrashReclaimer {
  public:
   TrashReclaimer(SpeculativeState& state, Transport& transport, const ClusterState& cluster);
 
+  // Makes requests wait for the space that any deletion or truncation frees, also without trash.
+  void HandleCommit(const WriteSet& writes);
+
   // Call this for a request that has failed for lack of space. Returns whether it should be repeated, which
   // it should until a pass that began after its first failure has found nothing to free on its disks.
   bool ReclaimForRequest(Transaction& transaction, ClientId client, const SpaceDemand& demand);
@@ -23,8 +28,10 @@ class TrashReclaimer {
   struct DiskState {
     std::optional<uint64_t> reported_free_bytes;  // From its last report to this leader without a failure.
     uint64_t demanded_bytes = 0;                  // The highest SpaceDemand since the last pass began.
-    // Discarded files that still held bytes here at the last measurement.
+    // Deleted files that still held bytes here at the last measurement.
     std::vector<FileId> deleted_files;
+    // The latest deletions since the last pass began. The next adds them to `deleted_files`.
+    std::deque<FileId> new_deleted_files;
     bool has_deleted_chunks = false;
     TimePoint deletion_time;
     bool has_gained_space = false;  // Since `exhausted_pass`, so its report may be out of date.
