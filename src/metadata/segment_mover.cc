@@ -40,8 +40,11 @@ constexpr double kMaxFilledFraction = 0.8;
 // A seal costs about as much as a small write, so a move for load needs this much unwritten data for each.
 constexpr uint64_t kMinBytesPerSeal = kMiB;
 
-// Writes to the other sealed objects of the segment wait for this long if one object does not answer.
-constexpr Duration kSealTimeout = 500ms;
+// Writes to the other sealed objects of the segment wait for the timeout if one object does not answer. But
+// each attempt needs a commit of its own, so the timeout must grow until it suffices for a slow disk.
+constexpr Duration kMinSealTimeout = 500ms;
+constexpr Duration kMaxSealTimeout = 1min;
+constexpr int kSealTimeoutPerLatency = 3;
 constexpr size_t kMaxSealCount = 4096;
 constexpr size_t kMaxInexactRangeCount = 256;
 // Bounds of the encoded moves of a segment, below which another may start. kMaxSegmentsPerRequest layouts
@@ -375,8 +378,12 @@ void SegmentMover::SealObjects(SegmentKey key, uint32_t stripe_unit) {
                                                .stripe_unit = stripe_unit},
                                     .max_gap = move.max_gap,
                                     .file_system = map.GetIdentity()};
-    SendRequest(transport_, primary.address, request, kSealTimeout,
-                lifetime_.Guard([this, key, id, &move](const Result<SealObjectReply>& reply) {
+    const Duration timeout = GetSealTimeout(group);
+    SendRequest(transport_, primary.address, request, timeout,
+                lifetime_.Guard([this, key, id, &move, timeout,
+                                 start_time = executor_.GetTime()](const Result<SealObjectReply>& reply) {
+                  const Duration latency = executor_.GetTime() - start_time;
+                  if (reply || latency >= timeout) RecordSealLatency(id, latency);
                   if (reply) {
                     move.sealed_groups.push_back(id);
                     std::ranges::copy(reply->held_ranges, std::back_inserter(move.held_ranges));
@@ -389,6 +396,20 @@ void SegmentMover::SealObjects(SegmentKey key, uint32_t stripe_unit) {
                   FinishMove(key);
                 }));
   }
+}
+
+Duration SegmentMover::GetSealTimeout(const GroupInfo& group) const {
+  Duration latency{};
+  for (const GroupMember& member : group.members) {
+    if (const auto entry = seal_latencies_.find(member.disk); entry != seal_latencies_.end())
+      latency = std::max(latency, entry->second);
+  }
+  return std::clamp<Duration>(kSealTimeoutPerLatency * latency, kMinSealTimeout, kMaxSealTimeout);
+}
+
+void SegmentMover::RecordSealLatency(GroupId group, Duration latency) {
+  for (const GroupMember& member : cluster_.committed_map().groups.at(group.value).members)
+    seal_latencies_[member.disk] = latency;
 }
 
 void SegmentMover::LogMove(SegmentKey key) {

@@ -78,6 +78,9 @@ class SegmentMover {
   void StartMove(SegmentKey key, MovePlan plan, bool is_exact);
   void LogGeneration(SegmentKey key);
   void SealObjects(SegmentKey key, uint32_t stripe_unit);
+  Duration GetSealTimeout(const GroupInfo& group) const;
+  // `latency` is that of a seal in `group` that has succeeded or timed out.
+  void RecordSealLatency(GroupId group, Duration latency);
   void LogMove(SegmentKey key);
   void FinishMove(SegmentKey key);
 
@@ -96,8 +99,9 @@ class SegmentMover {
   std::deque<GrowingObject> reviews_;
   std::map<SegmentKey, ReviewState> review_states_;
   std::map<SegmentKey, Move> moves_;
-  uint64_t move_count_ = 0;  // Of logged moves.
-  size_t seal_count_ = 0;    // Planned by `moves_`.
+  std::map<DiskId, Duration> seal_latencies_;  // The last in any group of the disk.
+  uint64_t move_count_ = 0;                    // Of logged moves.
+  size_t seal_count_ = 0;                      // Planned by `moves_`.
   Lifetime lifetime_;
 };
 
