@@ -72,7 +72,8 @@ struct PossibleAppend {
   WriteExtent extent;
   // It then fails unless the file still ends at its offset, and waits for a metadata leader.
   bool is_probable = false;
-  bool is_file_shared = true;  // Another client may have the file open for writing.
+  bool is_file_shared = true;         // Another client may have the file open for writing.
+  std::shared_ptr<ByteRange> prefix;  // See FileHandle::WriteWithPrefix.
 };
 
 // An open regular file. Buffers must stay valid until the callback runs, and are not touched afterwards.
@@ -116,6 +117,10 @@ class FileHandle {
                         Callback<std::vector<size_t>> done) = 0;
   virtual void Write(uint64_t offset, std::span<const char> data, const CallOptions& options,
                      Callback<void> done) = 0;
+  // As Write, but on nearly full disks it extends the file in order. If it fails for lack of space or quota
+  // and has stored exactly a prefix of `data`, then `prefix` receives that range.
+  virtual void WriteWithPrefix(uint64_t offset, std::span<const char> data, const CallOptions& options,
+                               std::shared_ptr<ByteRange> prefix, Callback<void> done) = 0;
   virtual void WriteList(std::span<const WriteExtent> extents, const CallOptions& options,
                          Callback<void> done) = 0;
   // Writes at the end of the file under a LockKind::kAppend lock, and returns the offset.

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "client/test_fixture.h"
+#include "replication/peer_messages.h"
 
 namespace fairfs {
 namespace {
@@ -202,6 +203,74 @@ TEST_F(MoveTest, AbandonedStripeUnitsOnlyDelayOtherWrites) {
   for (uint64_t offset = kMiB; written; offset += kMiB) written = Write(*file, offset, data);
   EXPECT_ERROR(written, ErrorCode::kNoSpace);
   EXPECT_LT(store.GetUsage().free_bytes, kMiB);
+}
+
+TEST_F(MoveTest, SegmentLeavesFullServersWhoseSealsAreSlow) {
+  const std::string data = GenerateBytes(12 * kMiB);
+  const auto file = CreateOnSmallServers(std::string_view(data).substr(0, 2 * kMiB));
+  FillSmallServers();
+  for (StorageServer& server : servers) {
+    server.transport.interceptor = [this](const Address&, const Message& request, Callback<Message>& done) {
+      if (request.type != ReplicateRequest::kType) return false;
+      done = [this, inner = std::move(done)](Result<Message> reply) mutable {
+        executor.ScheduleAfter(900ms, [inner = std::move(inner), reply = std::move(reply)]() mutable {
+          inner(std::move(reply));
+        });
+      };
+      return false;
+    };
+  }
+  ASSERT_OK(Write(*file, 2 * kMiB, std::string_view(data).substr(2 * kMiB)));
+  EXPECT_TRUE(Read(*Open(second), 0, data.size()) == data);
+}
+
+class EqualDisksTest : public MoveTest {
+ protected:
+  EqualDisksTest() { disk_sizes = std::vector(4, 64 * kMiB); }
+
+  // Writes `file` with calls of `call_size` bytes until one fails, and returns the acknowledged length.
+  uint64_t FillFile(FileHandle& file, uint64_t call_size) {
+    const std::string data(call_size, 'x');
+    for (uint64_t offset = 0;; offset += call_size) {
+      const auto prefix = std::make_shared<ByteRange>();
+      const Result<void> written =
+          Wait<void>([&](auto done) { file.WriteWithPrefix(offset, data, {}, prefix, std::move(done)); });
+      if (written) continue;
+      EXPECT_ERROR(written, ErrorCode::kNoSpace);
+      return offset + (prefix->end - prefix->begin);
+    }
+  }
+};
+
+TEST_F(EqualDisksTest, WriteThatFillsTheDisksLeavesAPrefix) {
+  for (const uint64_t call_size : {32 * kMiB, 16 * kMiB, 4 * kMiB, 1000 * kKiB}) {
+    SCOPED_TRACE(call_size);
+    const auto file = Open(first);
+    const uint64_t length = FillFile(*file, call_size);
+    EXPECT_GT(length, 96 * kMiB);
+    const std::string contents = Read(*file, 0, length + call_size);
+    EXPECT_EQ(contents.size(), length);
+    EXPECT_EQ(contents.find('\0'), std::string::npos);
+    ASSERT_OK(Close(*file));
+    ASSERT_OK(Call(first, RemoveRequest{.path = {.path = "file"}}));
+    executor.RunFor(5s);
+  }
+}
+
+TEST_F(EqualDisksTest, WriteWaitsForTheSpaceOfARemovedOrTruncatedFile) {
+  for (const bool is_removed : {true, false}) {
+    SCOPED_TRACE(is_removed);
+    const auto file = Open(first);
+    FillFile(*file, kMiB);
+    executor.RunFor(1s);
+    if (is_removed) {
+      ASSERT_OK(Close(*file));
+      ASSERT_OK(Call(first, RemoveRequest{.path = {.path = "file"}}));
+    } else {
+      ASSERT_OK(Truncate(*file, 0));
+    }
+    EXPECT_OK(Write(*Open(first, fmt::format("other-{}", is_removed)), 0, GenerateBytes(2 * kMiB)));
+  }
 }
 
 // The parameters are the write size and the narrow job's rank count.

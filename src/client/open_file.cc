@@ -184,6 +184,13 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     WriteList({&extent, 1}, options, std::move(done));
   }
 
+  void WriteWithPrefix(uint64_t offset, std::span<const char> data, const CallOptions& options,
+                       std::shared_ptr<ByteRange> prefix, Callback<void> done) override {
+    const WriteExtent extent{offset, data};
+    SubmitWrite({&extent, 1}, /*is_write_back=*/false, options, std::move(done), /*condition=*/std::nullopt,
+                std::move(prefix));
+  }
+
   void WriteList(std::span<const WriteExtent> extents, const CallOptions& options,
                  Callback<void> done) override {
     SubmitWrite(extents, /*is_write_back=*/false, options, std::move(done));
@@ -231,7 +238,8 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
   }
 
   void SubmitWrite(std::span<const WriteExtent> extents, bool is_write_back, const CallOptions& options,
-                   Callback<void> done, std::optional<WriteCondition> condition = std::nullopt) {
+                   Callback<void> done, std::optional<WriteCondition> condition = std::nullopt,
+                   std::shared_ptr<ByteRange> prefix = nullptr) {
     Result<void> checked = CheckWriteAccess(extents.size());
     uint64_t byte_count = 0;
     uint64_t end = 0;
@@ -254,12 +262,14 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     } else if (is_ready && buffer.IsEmpty()) {
       const Deadline deadline = MakeDeadline(options);
       StartWrite(access_, extents, deadline,
-                 TrackWrite(is_write_back, deadline, TrackOperation(std::move(done))), std::move(condition));
+                 TrackWrite(is_write_back, deadline, TrackOperation(std::move(done))), std::move(condition),
+                 /*may_be_paced=*/true, std::move(prefix));
     } else {
-      const auto start = [this, is_write_back, condition, copy = std::vector(extents.begin(), extents.end())](
-                             const Deadline& deadline, auto tracked) {
+      const auto start = [this, is_write_back, condition, prefix,
+                          copy = std::vector(extents.begin(), extents.end())](const Deadline& deadline,
+                                                                              auto tracked) {
         StartWrite(access_, copy, deadline, TrackWrite(is_write_back, deadline, std::move(tracked)),
-                   condition);
+                   condition, /*may_be_paced=*/true, prefix);
       };
       if (byte_count == 0) return RunAfterBufferedWrites(options, std::move(done), start);
       RunPreparedWrite(end, options, std::move(done), start, needs_access);

@@ -134,6 +134,7 @@ class PossibleAppendCall : public std::enable_shared_from_this<PossibleAppendCal
 
   void WriteData(HeadFirstWrite settings) {
     const auto attempt = std::make_shared<HeadFirstWrite>(std::move(settings));
+    attempt->prefix = write_.prefix;
     StartHeadFirstWrite(
         access_, write_.extent, attempt, deadline_,
         [this, self = shared_from_this(), attempt](Result<void> written) {

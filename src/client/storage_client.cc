@@ -335,6 +335,7 @@ void StorageClient::SendWrite(const Address& address, const PendingRequest& pend
                        request.settled_prefix,
                        shard_clocks_[attempt.disk].GetLowerBound(attempt.send_time),
                        leader_clock_.GetLowerBound(attempt.send_time)};
+  message.preceding_bytes = request.preceding_bytes;
   if (request.get_max_age) {
     message.max_age = request.get_max_age();
     message.is_withdrawn = !message.max_age;

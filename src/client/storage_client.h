@@ -59,6 +59,7 @@ struct StorageRequest {
   char* destination = nullptr;
   std::optional<Version> version_limit;  // See WriteRequest.
   SettledPrefix settled_prefix;
+  uint64_t preceding_bytes = 0;  // See WriteRequest.
   WriteIdentity write;
   TimePoint operation_start_time;
   Deadline deadline;

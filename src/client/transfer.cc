@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstring>
+#include <map>
 
 #include "client/unit_read.h"
 #include "common/backoff.h"
@@ -30,7 +31,8 @@ struct Piece {
   char* data = nullptr;
   uint32_t extent_index = 0;
   uint32_t retry_count = 0;
-  uint32_t refusal_count = 0;  // With kNoSpace.
+  uint32_t refusal_count = 0;       // With kNoSpace.
+  uint64_t refused_generation = 0;  // The target's, at the last refusal.
   uint64_t extent_length = 0;
   uint64_t generation = 0;  // Of the file, at the last attempt.
   // The file had at least this size in this generation before the next attempt.
@@ -46,6 +48,7 @@ struct Piece {
   bool is_stored = false;      // In `written_group`, whose reply had WriteReply::may_have_moved.
   Version version_limit;       // In `written_group`, for a write with a condition.
   bool replaces_tail = false;  // It has met data, and HeadFirstWrite::may_replace_tail applies.
+  bool is_in_order = false;    // All pieces at lower offsets have ended.
 
   uint64_t GetEnd() const { return offset + length; }
   bool IsRetryIn(GroupId group) const { return write.sequence != 0 && group == written_group; }
@@ -122,6 +125,13 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     EndPiece(piece);
   }
 
+  // Repeats `piece` by itself, once all pieces at lower offsets have ended.
+  void RetryInOrder(Piece piece) {
+    piece.is_in_order = true;
+    ordered_pieces_.emplace(piece.offset, piece);
+    EndPiece(piece);
+  }
+
   // Repeats only the bytes before `end`.
   void ShortenPiece(const Piece& piece, uint64_t end) {
     if (end > piece.offset) waiting_.emplace_back(piece).length = end - piece.offset;
@@ -130,11 +140,16 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
 
   void FailPiece(const Piece& piece, Error error) {
     if (!error_ || error.code == ErrorCode::kOutcomeUnknown) error_ = std::move(error);
+    failure_offset_ = std::min(failure_offset_, piece.offset);
     RetryPiece(piece);  // SkipPiece releases it.
   }
 
   void HandleStorageError(Piece piece, const ObjectTarget& target, Error error) {
     const ErrorCode code = error.code;
+    // A new generation shows that the leader is still trying to move the segment.
+    if (code == ErrorCode::kNoSpace &&
+        std::exchange(piece.refused_generation, target.generation) != target.generation)
+      piece.refusal_count = std::min(piece.refusal_count, kPersistentRefusalCount);
     if (code == ErrorCode::kStaleGeneration) {
       layouts_.Invalidate(target);
     } else if (code == ErrorCode::kNoSpace ? ++piece.refusal_count > kMaxRefusalCount
@@ -206,6 +221,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     return {std::min(deadline_.time, piece.write.start_time + kMaxRetryAge), deadline_.cancellation};
   }
   std::optional<Error>& error() { return error_; }
+  uint64_t failure_offset() const { return failure_offset_; }
 
  private:
   uint64_t EstimateFragmentCount(const Piece& piece) const {
@@ -240,7 +256,11 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   }
 
   void StartPieces() {
-    while (!waiting_.empty() && active_bytes_ < kWindowBytes && active_count_ < GetMaxActiveCount()) {
+    while (active_bytes_ < kWindowBytes && active_count_ < GetMaxActiveCount()) {
+      if (waiting_.empty()) {
+        if (active_count_ != 0 || ordered_pieces_.empty()) break;
+        waiting_.push_back(ordered_pieces_.extract(ordered_pieces_.begin()).mapped());
+      }
       if (SkipPiece(waiting_.back())) {
         waiting_.pop_back();
       } else {
@@ -326,7 +346,9 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   const uint64_t lock_loss_count_;
   const uint64_t user_loss_count_;
   RequestTag tag_;
-  absl::InlinedVector<Piece, 1> waiting_;  // The last is the next to start.
+  absl::InlinedVector<Piece, 1> waiting_;     // The last is the next to start.
+  std::map<uint64_t, Piece> ordered_pieces_;  // By offset. See RetryInOrder.
+  uint64_t failure_offset_ = UINT64_MAX;      // The lowest of a failed piece.
   uint32_t active_count_ = 0;
   uint64_t active_bytes_ = 0;
   uint32_t reply_count_ = 0;
@@ -562,6 +584,7 @@ class WriteTransfer final : public Transfer {
   }
 
   void set_may_be_paced(bool may_be_paced) { may_be_paced_ = may_be_paced; }
+  void set_prefix(std::shared_ptr<ByteRange> prefix) { prefix_ = std::move(prefix); }
 
  private:
   struct FencingHolder {
@@ -760,6 +783,8 @@ class WriteTransfer final : public Transfer {
     // while other clients wait for the append lock or for access to the file.
     request.may_be_paced = may_be_paced_ && !append_part_ && !(condition_ && condition_->is_dirty_page);
     request.settled_prefix = {piece.generation, access().file->settled_size->GetLowestWriteOffset()};
+    if (prefix_ && !piece.is_in_order && piece.GetEnd() > piece.settled_size)
+      request.preceding_bytes = piece.offset - lowest_offset_;
     if ((condition_ && !condition_->may_replace_any_data) || is_under_lock_)
       request.version_limit = piece.version_limit;
     request.payload = context().options.is_zero_copy
@@ -775,6 +800,7 @@ class WriteTransfer final : public Transfer {
     piece.write = sent.write;
     // Readers take a reported size as settled, and the object's end may be that of another write in flight.
     if (reply) reply->data_end = std::min(reply->data_end, piece.GetEnd());
+    if (reply) stored_end_ = std::max(stored_end_, piece.GetEnd());
     if (reply && reply->may_have_moved) {
       // The write keeps its identity, so it takes effect only once if its unit has stayed.
       piece.write.may_have_taken_effect = piece.is_stored = true;
@@ -786,6 +812,8 @@ class WriteTransfer final : public Transfer {
       context().storage.EndWrite(std::exchange(piece.write, {}));
     if (!reply && reply.error().code == ErrorCode::kAlreadyExists)
       return HandleConflict(piece, std::move(reply.error()));
+    if (!reply && reply.error().code == ErrorCode::kLimitExceeded && sent.preceding_bytes != 0)
+      return RetryInOrder(piece);
     if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
     access().handle->RecordWrite(piece.generation, reply->data_end);
     has_taken_effect_ = true;
@@ -807,8 +835,13 @@ class WriteTransfer final : public Transfer {
   // A demand with a write size is never answered with a hole.
   void HandleHole(Piece piece) override { RetryPiece(piece); }
 
+  // Whether the write has failed in a way after which it completes the pieces below failure_offset().
+  bool IsEndingWithPrefix() {
+    return prefix_ && (error()->code == ErrorCode::kNoSpace || error()->code == ErrorCode::kQuotaExceeded);
+  }
+
   bool SkipPiece(const Piece& piece) override {
-    if (!error()) return false;
+    if (!error() || (IsEndingWithPrefix() && piece.offset < failure_offset())) return false;
     if (piece.write.sequence != 0) {
       context().storage.EndWrite(piece.write);
       has_unknown_outcome_ = true;
@@ -820,6 +853,7 @@ class WriteTransfer final : public Transfer {
   void Finish() override {
     access().file->settled_size->EndWrite(lowest_offset_);
     if (!error()) return done_({});
+    if (IsEndingWithPrefix() && stored_end_ == failure_offset()) *prefix_ = {lowest_offset_, stored_end_};
     if (has_unknown_outcome_) access().handle->ReportUnknownOutcome();
     const bool implies_no_effect = ClassifyError(error()->code) == ErrorClass::kRetryable ||
                                    (error()->code == ErrorCode::kAlreadyExists && !ReplacesCachedData());
@@ -837,6 +871,8 @@ class WriteTransfer final : public Transfer {
   // However long such a write is delayed, it must not replace the data of the lock's next holder.
   const bool is_under_lock_;
   Callback<void> done_;
+  std::shared_ptr<ByteRange> prefix_;  // May be null.
+  uint64_t stored_end_ = 0;            // The highest of an acknowledged piece.
   bool may_be_paced_ = true;
   bool has_taken_effect_ = false;
   bool has_unknown_outcome_ = false;
@@ -852,13 +888,15 @@ void StartRead(HandleAccess access, std::span<const ReadExtent> extents, bool is
 }
 
 void StartWrite(HandleAccess access, std::span<const WriteExtent> extents, Deadline deadline,
-                Callback<void> done, std::optional<WriteCondition> condition, bool may_be_paced) {
+                Callback<void> done, std::optional<WriteCondition> condition, bool may_be_paced,
+                std::shared_ptr<ByteRange> prefix) {
   const uint64_t lowest_offset =
       extents.empty() ? kMaxFileSize : std::ranges::min(extents, {}, &WriteExtent::offset).offset;
   done = VerifyUserLocksAfter(*access.handle, deadline, std::move(done));
   const auto transfer = std::make_shared<WriteTransfer>(std::move(access), lowest_offset, std::move(deadline),
                                                         std::move(condition), std::move(done));
   transfer->set_may_be_paced(may_be_paced);
+  transfer->set_prefix(std::move(prefix));
   transfer->Start(extents);
 }
 
@@ -884,9 +922,12 @@ void StartVersionQuery(HandleAccess access, std::span<const ByteRange> ranges, D
 void StartHeadFirstWrite(HandleAccess access, const WriteExtent& extent,
                          std::shared_ptr<HeadFirstWrite> write, Deadline deadline, Callback<void> done) {
   const std::optional<AppendPart> part = write->part;
-  std::make_shared<WriteTransfer>(std::move(access), extent.offset, std::move(deadline), WriteCondition(),
-                                  std::move(done), part, std::move(write))
-      ->Start(std::span(&extent, 1));
+  std::shared_ptr<ByteRange> prefix = write->prefix;
+  const auto transfer =
+      std::make_shared<WriteTransfer>(std::move(access), extent.offset, std::move(deadline), WriteCondition(),
+                                      std::move(done), part, std::move(write));
+  transfer->set_prefix(std::move(prefix));
+  transfer->Start(std::span(&extent, 1));
 }
 
 }  // namespace fairfs

@@ -12,10 +12,10 @@ void StartRead(HandleAccess access, std::span<const ReadExtent> extents, bool is
                Callback<std::vector<size_t>> done);
 
 // If a write fails with a retryable error, no part of it has taken effect. See StorageRequest for
-// `may_be_paced`.
+// `may_be_paced`, and FileHandle::WriteWithPrefix for `prefix`, which requires a single extent.
 void StartWrite(HandleAccess access, std::span<const WriteExtent> extents, Deadline deadline,
                 Callback<void> done, std::optional<WriteCondition> condition = std::nullopt,
-                bool may_be_paced = true);
+                bool may_be_paced = true, std::shared_ptr<ByteRange> prefix = nullptr);
 
 struct AppendPart {
   uint64_t generation = 0;   // Of the file. The write takes effect in no other.
@@ -50,7 +50,8 @@ struct HeadFirstWrite {
   std::optional<AppendPart> part;
   // Returns whether a stripe unit after the first may now replace data. May be null.
   std::function<bool()> may_replace_tail;
-  bool is_head_written = false;  // Set by the write.
+  bool is_head_written = false;       // Set by the write.
+  std::shared_ptr<ByteRange> prefix;  // May be null. See FileHandle::WriteWithPrefix.
 };
 
 // Writes the first stripe unit of `extent`, and then the others. Fails with kAlreadyExists, having written

@@ -428,18 +428,32 @@ enum class WritePosition : uint8_t {
   kProbablyEnd,  // The same, but the write also fails if another client has changed the size in any way.
 };
 
+// Returns the callback of a write with `prefix`. A short count is an acknowledgement, so `done` runs once the
+// caches of other clients are current, or else with an empty `prefix`.
+template <typename Done>
+auto AnnouncePrefixBefore(const KernelRequest& request, const std::shared_ptr<FileHandle>& file,
+                          const std::shared_ptr<ByteRange>& prefix, Done done) {
+  return [request, file, prefix, done = std::move(done)](const Result<void>& written) {
+    if (written || prefix->end == prefix->begin) return done(written);
+    file->WaitForAnnouncement(request.options(), [prefix, done, written](const Result<void>& announced) {
+      if (!announced) *prefix = {};
+      done(announced ? written : announced);
+    });
+  };
+}
+
 void SendWrite(const SharedWrite& write, KernelFile& kernel, WritePosition position,
                const KernelFile::Write& record) {
   const auto& [request, handle, offset, open_flags, data, is_at_end, filled_pages] = *write;
   if ((open_flags & O_APPEND) != 0) handle->is_appending = true;  // It may have been set by fcntl.
   handle->writing_thread_id = request.GetThreadId();
   if (position == WritePosition::kEnd) handle->append_end = offset + data.size();
-  const auto prefix = position == WritePosition::kEnd ? std::make_shared<ByteRange>() : nullptr;
+  const auto prefix = std::make_shared<ByteRange>();
   const auto end_write = [write, prefix, kernel = kernel.shared_from_this(),
                           record](const Result<uint64_t>& real_offset) {
     std::optional<ByteRange> written;
     if (real_offset) written = {*real_offset, *real_offset + write->data.size()};
-    if (!real_offset && prefix && prefix->end > prefix->begin) written = *prefix;
+    if (!real_offset && prefix->end > prefix->begin) written = *prefix;
     const uint64_t size = written ? written->end - written->begin : 0;
     RecordWrite(write->request.mount(), write->handle);
     const int error_number = written ? 0 : ConvertToErrno(real_offset.error().code);
@@ -465,19 +479,22 @@ void SendWrite(const SharedWrite& write, KernelFile& kernel, WritePosition posit
   };
   if (position == WritePosition::kEnd)
     return handle->file->AppendWithPrefix(data.view(), request.options(), prefix, end_write);
-  auto finish = [end_write, offset = offset](const Result<void>& written) {
-    end_write(written ? Result<uint64_t>(offset) : ForwardError(written));
-  };
+  const auto finish = AnnouncePrefixBefore(
+      request, handle->file, prefix, [end_write, offset = offset](const Result<void>& written) {
+        end_write(written ? Result<uint64_t>(offset) : ForwardError(written));
+      });
   const WriteExtent extent{offset, data.view()};
   if (position != WritePosition::kOffset) {
     return handle->file->WritePossibleAppend({.extent = extent,
                                               .is_probable = position == WritePosition::kProbablyEnd,
-                                              .is_file_shared = kernel.IsShared() || !kernel.IsExact()},
+                                              .is_file_shared = kernel.IsShared() || !kernel.IsExact(),
+                                              .prefix = prefix},
                                              request.options(), finish);
   }
   if (!handle->has_write_behind || (open_flags & O_DSYNC) == 0) {
-    return ApplyWriterSettings(request, handle, [write, finish] {
-      write->handle->file->Write(write->offset, write->data.view(), write->request.options(), finish);
+    return ApplyWriterSettings(request, handle, [write, prefix, finish] {
+      write->handle->file->WriteWithPrefix(write->offset, write->data.view(), write->request.options(),
+                                           prefix, finish);
     });
   }
   handle->file->WriteBack({&extent, 1}, /*condition=*/std::nullopt, request.options(),
@@ -695,22 +712,25 @@ class RangeCopy : public std::enable_shared_from_this<RangeCopy> {
   }
 
   void SendChunk(const Buffer& data, const KernelFile::Write& write) {
-    destination_.handle->file->Write(
-        write.offset, data.view(), request_.options(),
-        [this, self = shared_from_this(), data, write](const Result<void>& written) {
-          RecordWrite(request_.mount(), destination_.handle);
-          kernel_->EndWrite(write, written ? std::optional(ByteRange{write.offset, write.end}) : std::nullopt,
-                            [this, self, write, written] {
-                              if (!written) return Finish(ConvertToErrno(written.error().code));
-                              copied_length_ += write.end - write.offset;
-                              // A copy within a file must not read what its own write has added.
-                              const bool is_ended = copied_length_ == length_ ||
-                                                    source_.handle->id == destination_.handle->id ||
-                                                    kernel_->ShouldEndCopy() ||
-                                                    ReadProcessStatus(request_.GetThreadId()).is_being_killed;
-                              is_ended ? Finish(0) : ReadChunk();
-                            });
-        });
+    const std::shared_ptr<FileHandle>& file = destination_.handle->file;
+    const auto prefix = std::make_shared<ByteRange>();
+    const auto finish = [this, self = shared_from_this(), data, write, prefix](const Result<void>& written) {
+      RecordWrite(request_.mount(), destination_.handle);
+      const ByteRange stored = written ? ByteRange{write.offset, write.end} : *prefix;
+      kernel_->EndWrite(write, stored.end > stored.begin ? std::optional(stored) : std::nullopt,
+                        [this, self, stored, written] {
+                          copied_length_ += stored.end - stored.begin;
+                          if (!written) return Finish(ConvertToErrno(written.error().code));
+                          // A copy within a file must not read what its own write has added.
+                          const bool is_ended = copied_length_ == length_ ||
+                                                source_.handle->id == destination_.handle->id ||
+                                                kernel_->ShouldEndCopy() ||
+                                                ReadProcessStatus(request_.GetThreadId()).is_being_killed;
+                          is_ended ? Finish(0) : ReadChunk();
+                        });
+    };
+    file->WriteWithPrefix(write.offset, data.view(), request_.options(), prefix,
+                          AnnouncePrefixBefore(request_, file, prefix, finish));
   }
 
   // `error_number` is reported only if nothing has been copied.

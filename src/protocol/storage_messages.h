@@ -83,6 +83,9 @@ struct WriteRequest {
   std::optional<Duration> max_age;  // Only for an append. Lowers kMaxWriteAge for this attempt.
   // Unless an earlier attempt has taken effect, this one and all others fail with kAlreadyExists.
   bool is_withdrawn = false;
+  // The bytes of its operation that precede it and may be unwritten. A member that has little more free space
+  // refuses the attempt with kLimitExceeded, because a lack of space for those would leave a hole.
+  uint64_t preceding_bytes = 0;
 };
 
 struct ReadReply {

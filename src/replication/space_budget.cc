@@ -52,6 +52,10 @@ bool SpaceBudget::HasBudget(uint64_t size) const {
   return std::ranges::all_of(members_, [&](const Member& member) { return member.budget_bytes >= size; });
 }
 
+bool SpaceBudget::HasSpareSpace(uint64_t size) const {
+  return std::ranges::all_of(members_, [&](const Member& member) { return member.spare_bytes >= size; });
+}
+
 void SpaceBudget::WaitForBudget(uint64_t size, bool is_immovable, Callback<void> done) {
   waiters_.push_back({size, is_immovable, std::move(done)});
   immovable_bytes_ += is_immovable ? size : 0;
@@ -61,7 +65,10 @@ void SpaceBudget::WaitForBudget(uint64_t size, bool is_immovable, Callback<void>
 
 void SpaceBudget::TakeBudget(uint64_t size) {
   started_bytes_ += size;
-  for (Member& member : members_) member.budget_bytes -= std::min(member.budget_bytes, size);
+  for (Member& member : members_) {
+    member.budget_bytes -= std::min(member.budget_bytes, size);
+    member.spare_bytes -= std::min(member.spare_bytes, size);
+  }
 }
 
 void SpaceBudget::RecordUnitWrite(const PartialUnits::Key& unit, uint64_t size,
@@ -141,6 +148,8 @@ void SpaceBudget::HandleGrant(Member& member, const ReserveSpaceRequest& request
                               const ReserveSpaceReply& reply, uint64_t used_bytes) {
   member.budget_bytes = reply.budget_bytes - std::min(reply.budget_bytes, used_bytes);
   member.standing_budget = reply.standing_budget;
+  member.spare_bytes = reply.free_bytes -
+                       std::min(reply.free_bytes, reply.overwrite_bytes + request.pending_bytes + used_bytes);
   member.reserved_bytes = request.pending_bytes + reply.budget_bytes;
   if (reply.budget_bytes < request.waiting_bytes) FailUncoveredWaiters(member, reply);
   while (!waiters_.empty() && HasBudget(waiters_.front().size)) TakeWaiter(waiters_.begin()).done({});

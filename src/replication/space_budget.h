@@ -16,6 +16,8 @@ class SpaceBudget : public std::enable_shared_from_this<SpaceBudget> {
   explicit SpaceBudget(std::shared_ptr<GroupContext> group);
 
   bool HasBudget(uint64_t size) const;
+  // Whether each member had `size` bytes free beyond its reserve at its last grant, or has made none yet.
+  bool HasSpareSpace(uint64_t size) const;
   // Succeeds when HasBudget(size) holds. Fails with kNoSpace if a member has less free space than `size`, and
   // with a retryable error if other writes have reserved that space, a member does not answer or the epoch
   // ends. If `is_immovable`, StoreUsage::overwrite_bytes counts as free.
@@ -36,8 +38,9 @@ class SpaceBudget : public std::enable_shared_from_this<SpaceBudget> {
     DiskId disk;
     uint64_t budget_bytes = 0;
     uint64_t standing_budget = 0;
-    uint64_t reserved_bytes = 0;   // An upper bound of the group's entry in the member's ledger.
-    uint64_t remainder_bytes = 0;  // In the last request.
+    uint64_t reserved_bytes = 0;        // An upper bound of the group's entry in the member's ledger.
+    uint64_t remainder_bytes = 0;       // In the last request.
+    uint64_t spare_bytes = UINT64_MAX;  // See HasSpareSpace. The group's later writes are subtracted.
     bool is_request_pending = false;
   };
 

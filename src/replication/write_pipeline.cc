@@ -193,6 +193,12 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
     return done(MakeError(ErrorCode::kNoSpace, "job {} has used up its share of flash drive {}",
                           request.tag.job, group_->disk.disk));
   }
+  // The disks' other groups may have used half of the space since the last grant.
+  if (!status.version && request.preceding_bytes != 0 &&
+      !space_->HasSpareSpace(2 * (request.preceding_bytes + payload.size()))) {
+    return done(MakeError(ErrorCode::kLimitExceeded, "group {} has too little space for {} preceding bytes",
+                          object.group, request.preceding_bytes));
+  }
   const uint64_t remainder_bytes = status.version ? 0 : ComputeNewRemainder(request, payload.size());
   if (const uint64_t budget_bytes = ComputeReservedSize(payload) + remainder_bytes;
       !status.version && !space_->HasBudget(budget_bytes)) {
