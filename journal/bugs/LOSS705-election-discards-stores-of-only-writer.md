@@ -10,7 +10,7 @@ no byte has changed is written with a new version limit. A late write-back first
 Comparing only the stored run was rejected: one in 256 bytes of another node's random data equals the original, and would be replaced.
 The first version recorded a write-back before it was sent. A refused one then removed its own page's protection, which `WriteBackTest` showed.
 
-**Tests.** `mount/election_discards_stores_of_only_writer` and `WriteBackTest.OwnDefragmentationRefusesNoLateWriteBack`.
+**Tests.** `mount/election_discards_stores_of_only_writer` and `LargeDiskWriteBackTest.OwnDefragmentationRefusesNoLateWriteBack`.
 
 **Cost.** In such a block, late stores can replace another node's later write that has left the whole page as it was.
 

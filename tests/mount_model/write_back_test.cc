@@ -13,6 +13,9 @@ constexpr uint64_t kPageCount = 400;
 
 class WriteBackTest : public testing::Test {
  protected:
+  explicit WriteBackTest(const SimulatedDiskOptions& disk = {})
+      : cluster_(/*seed=*/1, {.client_host_count = 1, .disk = disk, .checks_durability = false}) {}
+
   void SetUp() override {
     spdlog::set_level(spdlog::level::off);
     ASSERT_TRUE(cluster_.WaitUntilSettled() && cluster_.CreateFile(0));
@@ -84,7 +87,7 @@ class WriteBackTest : public testing::Test {
 
   uint64_t CountFailures() { return mapper_.kernel().failed_write_back_count(); }
 
-  SimulatedCluster cluster_{/*seed=*/1, {.client_host_count = 1, .checks_durability = false}};
+  SimulatedCluster cluster_;
   SimulationContext context_{cluster_.scheduler(), cluster_.network()};
   SimulatedMount writer_{context_, "writer", "file0", /*is_writable=*/true};
   SimulatedMount mapper_{context_, "mapper", "file0", /*is_writable=*/true};
@@ -147,18 +150,24 @@ TEST_F(WriteBackTest, LateWriteBackWithoutVersionLimitComparesBytes) {
   EXPECT_EQ(CountFailures(), 1);
 }
 
-TEST_F(WriteBackTest, OwnDefragmentationRefusesNoLateWriteBack) {
-  Store(8, ".");
-  for (size_t offset = 0; offset < 8UL * getpagesize(); offset += 64) {
-    Store(mapper_, offset / getpagesize(), offset % getpagesize(), "x");
+// A defragmentation needs a standing space budget, which small disks do not have.
+class LargeDiskWriteBackTest : public WriteBackTest {
+ protected:
+  LargeDiskWriteBackTest() : WriteBackTest({.size = 8 * kGiB}) {}
+};
+
+TEST_F(LargeDiskWriteBackTest, OwnDefragmentationRefusesNoLateWriteBack) {
+  Store(1, ".");
+  for (int position = 0; position < getpagesize(); position += 8) {
+    Store(mapper_, 0, position, "x");
     Sync();
   }
-  Store(8, "stored");
+  Store(1, "stored");
   is_cut_off_ = true;
   cluster_.scheduler().RunFor(2 * kLeaseExpiryTime);
   is_cut_off_ = false;
   Sync();
-  EXPECT_EQ(Read(8UL * getpagesize(), 7), "stored.");
+  EXPECT_EQ(Read(getpagesize(), 7), "stored.");
   EXPECT_EQ(CountFailures(), 0);
 }
 
