@@ -277,7 +277,9 @@ Result<AuditedBases> BaseAuditor::ApplyFindings(Transaction& transaction, Inode&
     AdoptBase(transaction, file, layout.index, base.id);
     // The disks refuse every client from before the restore, so the objects stay as empty as they are.
     const uint64_t empty_end = FindFirstCovered(findings.extents, base.range);
-    if (base.retired_end == 0 && base.map_version > lost_version) base.retired_end = empty_end;
+    // An adopted base follows the backup, and so does each write that a group may have lost on top of it.
+    if (base.retired_end == 0 && (found != nullptr || base.map_version > lost_version))
+      base.retired_end = empty_end;
     if (empty_end < base.retired_end) base.reopenings.push_back({empty_end, cluster_.map().version});
     // The units of the backup's own bases have not moved.
     const uint64_t moved_begin = FindFirstCovered(findings.moved_extents, base.range);

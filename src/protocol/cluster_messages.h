@@ -29,8 +29,10 @@ struct StoredGroup {
   static constexpr size_t kRequiredFieldCount = 3;
 
   GroupId group;
-  Epoch complete_epoch;     // See CompleteEpochRecord.
-  uint64_t byte_count = 0;  // Of its data on this disk; may be a few seconds old.
+  Epoch complete_epoch;      // See CompleteEpochRecord.
+  uint64_t byte_count = 0;   // Of its data on this disk; may be a few seconds old.
+  Epoch first_intact_epoch;  // See LostEpochsRecord, also for the next field.
+  uint64_t lost_version = 0;
 };
 
 struct SilentPeer {

@@ -78,15 +78,13 @@ class Activation : public std::enable_shared_from_this<Activation> {
     if (group_->is_retired) return;
     if (group_->info.epoch == Epoch{1}) {
       // Only CopyHistory::CanRestore needs this record, so a new group does not wait for it.
-      group_->AppendRecord(kUrgentJob, CompleteEpochRecord{group_->info.id, group_->info.epoch}, Buffer(),
-                           [](const Result<void>&) {});
+      group_->AppendCompleteEpoch([](const Result<void>&) {});
       return WaitForFormerLeases();
     }
-    group_->AppendRecord(kUrgentJob, CompleteEpochRecord{group_->info.id, group_->info.epoch}, Buffer(),
-                         [self = shared_from_this()](Result<void> appended) {
-                           if (appended) return self->WaitForFormerLeases();
-                           self->ScheduleRetry([self] { self->RecordCompleteEpoch(); });
-                         });
+    group_->AppendCompleteEpoch([self = shared_from_this()](Result<void> appended) {
+      if (appended) return self->WaitForFormerLeases();
+      self->ScheduleRetry([self] { self->RecordCompleteEpoch(); });
+    });
   }
 
   // The primary of a merge may never have been in an epoch with a past member, so it does not know its lease.

@@ -11,12 +11,26 @@ namespace {
 
 constexpr uint64_t kDetachedIncarnation = 0;  // No disk has it.
 
+// Records the losses that the backup cannot know: those that `copies` have stored since, and that of its own
+// members if no copy is recent enough to replace them.
+void RecordLossesSinceBackup(GroupInfo& group, const std::vector<OnlineCopy>& copies, const ClusterMap& map,
+                             const DiskMonitor& monitor) {
+  for (const OnlineCopy& copy : copies) {
+    const StoredGroup stored = monitor.GetStoredGroup(map.disks[copy.disk.value], group.id);
+    group.first_intact_epoch = std::max(group.first_intact_epoch, stored.first_intact_epoch);
+    group.lost_version = std::max(group.lost_version, stored.lost_version);
+  }
+  group.members.clear();  // The detached epoch has no writes.
+  if (!copies.empty() && !group.past_memberships.empty()) RecordLostEpochs(group, copies, map.version);
+  group.past_memberships.clear();
+}
+
 }  // namespace
 
 void DetachGroup(GroupInfo& group) {
+  if (!IsDetached(group)) RecordPastMembership(GroupInfo(group), group);
   group.is_sealed = true;
   group.is_merging = false;
-  group.past_memberships.clear();
   for (GroupMember& member : group.members) member = {member.disk, kDetachedIncarnation};
 }
 
@@ -86,6 +100,7 @@ Result<std::vector<GroupInfo>> PlanAttachment(const ClusterMap& map, const Membe
        ++id.value) {
     groups.push_back({.id = id, .epoch = first_epoch, .members = {running_disks.front()}});
     DetachGroup(groups.back());
+    groups.back().past_memberships.clear();
   }
 
   std::vector<GroupInfo> attached_groups;
@@ -106,6 +121,7 @@ Result<std::vector<GroupInfo>> PlanAttachment(const ClusterMap& map, const Membe
     const auto is_incomplete = [&](const OnlineCopy& copy) {
       return std::ranges::count(group.incomplete_disks, copy.disk) != 0;
     };
+    RecordLossesSinceBackup(group, copies, map, controller.monitor());
     group.members = holders[group.id];
     if (!std::ranges::all_of(copies, is_incomplete)) {
       attached_groups.push_back(ForceMerge(std::move(group), std::move(copies)));

@@ -8,7 +8,7 @@
 
 namespace fairfs {
 
-// Also seals the group.
+// Also seals the group. Its past memberships then locate the writes from before the backup.
 void DetachGroup(GroupInfo& group);
 
 bool IsDetached(const GroupInfo& group);

@@ -31,6 +31,15 @@ void GroupContext::AppendRecord(JobId job, Record record, Buffer payload, Callba
       });
 }
 
+void GroupContext::AppendCompleteEpoch(Callback<void> done) const {
+  if (disk.GetStore().GetLostEpochs(info.id).lost_version < info.lost_version) {
+    // After a failure, the next epoch repeats it.
+    AppendRecord(kUrgentJob, LostEpochsRecord{info.id, info.first_intact_epoch, info.lost_version}, Buffer(),
+                 [](const Result<void>&) {});
+  }
+  AppendRecord(kUrgentJob, CompleteEpochRecord{info.id, info.epoch}, Buffer(), std::move(done));
+}
+
 void PlanRange(DiskContext& disk, const ObjectId& object, uint64_t offset, uint64_t length,
                Callback<ReadPlan> done, size_t max_extent_count) {
   if (std::optional<ReadPlan> plan = disk.GetStore().PlanRead(object, offset, length, max_extent_count)) {

@@ -99,6 +99,9 @@ struct GroupContext {
   // Appends `record` as `job`. Fails if the epoch has ended, or if client writes have reserved the space
   // that kRepairJob needs.
   void AppendRecord(JobId job, Record record, Buffer payload, Callback<void> done) const;
+  // Appends this epoch's CompleteEpochRecord, after a LostEpochsRecord if the disk lacks the group's last
+  // loss.
+  void AppendCompleteEpoch(Callback<void> done) const;
 };
 
 // Returns a snapshot of a range, loading the object's index page if necessary. Invokes `done` at once if

@@ -18,8 +18,11 @@ std::vector<StoredGroup> GroupInventory::ListStoredGroups(const Store& store) {
   } while (is_first_pass_);
   std::vector<StoredGroup> stored_groups;
   stored_groups.reserve(groups.size());
-  for (const GroupId group : groups)
-    stored_groups.push_back({group, store.GetCompleteEpoch(group), byte_counts_[group]});
+  for (const GroupId group : groups) {
+    const LostEpochsRecord lost = store.GetLostEpochs(group);
+    stored_groups.push_back({group, store.GetCompleteEpoch(group), byte_counts_[group],
+                             lost.first_intact_epoch, lost.lost_version});
+  }
   return stored_groups;
 }
 

@@ -151,8 +151,7 @@ void GroupReplica::RecordCompleteEpoch() {
   if (committed_below_ == 0 || !group_->IsSynced() || std::exchange(is_complete_epoch_recorded_, true)) {
     return;
   }
-  group_->AppendRecord(kUrgentJob, CompleteEpochRecord{group_->info.id, group_->info.epoch}, Buffer(),
-                       [](const Result<void>&) {});
+  group_->AppendCompleteEpoch([](const Result<void>&) {});
 }
 
 void GroupReplica::RecordCommittedVersions() {

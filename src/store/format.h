@@ -11,7 +11,7 @@
 
 namespace fairfs::store {
 
-inline constexpr uint32_t kFormatVersion = 4;
+inline constexpr uint32_t kFormatVersion = 5;
 // Each format since this one has only added record kinds, fields and parity. Open writes kFormatVersion.
 inline constexpr uint32_t kOldestFormatVersion = 1;
 inline constexpr uint64_t kBlockSize = BlockDevice::kBlockSize;

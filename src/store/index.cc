@@ -170,6 +170,7 @@ Result<void> Index::ApplyRecord(const Record& record, std::span<const DiskRange>
     removals_.erase(drop_group->group);
     empty_joins_.erase(drop_group->group);
     committed_bounds_.erase(drop_group->group);
+    lost_epochs_.erase(drop_group->group);
     DropObjects({drop_group->group}, {drop_group->group, FileId{UINT64_MAX}, UINT32_MAX});
     requests_.DropGroup(drop_group->group);
   } else if (const auto* deletion = std::get_if<DeleteFilesRecord>(&record)) {
@@ -188,6 +189,8 @@ Result<void> Index::ApplyRecord(const Record& record, std::span<const DiskRange>
       witnessed_log_ = *witness;
   } else if (const auto* committed = std::get_if<CommittedVersionsRecord>(&record)) {
     committed_bounds_[committed->group] = committed->bounds;
+  } else if (const auto* lost = std::get_if<LostEpochsRecord>(&record)) {
+    lost_epochs_[lost->group] = *lost;
   } else if (const auto* empty = std::get_if<EmptyJoinRecord>(&record)) {
     empty_joins_.try_emplace(empty->group, EmptyJoin{empty->group}).first->second.epoch = empty->epoch;
   } else if (const auto* stale = std::get_if<StaleObjectRecord>(&record)) {
@@ -290,6 +293,11 @@ Epoch Index::GetEmptyJoinEpoch(const ObjectId& object) const {
   return entry->second.epoch;
 }
 
+LostEpochsRecord Index::GetLostEpochs(GroupId group) const {
+  const auto entry = lost_epochs_.find(group);
+  return entry == lost_epochs_.end() ? LostEpochsRecord{group} : entry->second;
+}
+
 std::vector<Version> Index::GetCommittedBounds(GroupId group) const {
   const auto entry = committed_bounds_.find(group);
   return entry == committed_bounds_.end() ? std::vector<Version>() : entry->second;
@@ -308,6 +316,8 @@ TableChunk Index::TakeChanges(Manifest& manifest) {
   manifest.committed_versions.clear();
   for (const auto& [group, bounds] : committed_bounds_)
     manifest.committed_versions.push_back({group, bounds});
+  manifest.lost_epochs.clear();
+  for (const auto& [group, lost] : lost_epochs_) manifest.lost_epochs.push_back(lost);
   manifest.empty_joins.clear();
   for (const auto& [group, join] : empty_joins_) manifest.empty_joins.push_back(join);
   PassState& pass = manifest.pass;
@@ -345,6 +355,7 @@ Result<void> Index::FinishRestore(const Manifest& manifest) {
   for (const auto& [group, epoch] : manifest.complete_epochs) complete_epochs_[group] = epoch;
   for (const GroupRemovals& removals : manifest.removals) removals_[removals.group] = removals;
   for (const auto& [group, bounds] : manifest.committed_versions) committed_bounds_[group] = bounds;
+  for (const LostEpochsRecord& lost : manifest.lost_epochs) lost_epochs_[lost.group] = lost;
   for (const EmptyJoin& join : manifest.empty_joins) empty_joins_[join.group] = join;
   FAIRFS_RETURN_IF_ERROR(requests_.FinishRestore());
   FAIRFS_RETURN_IF_ERROR(evictions_.FinishRestore());

@@ -62,6 +62,7 @@ struct Manifest {
   std::vector<CommittedVersionsRecord> committed_versions;
   std::vector<EmptyJoin> empty_joins;
   std::optional<ObjectId> eviction_cursor;  // Belongs to `pass`, which cannot gain a field.
+  std::vector<LostEpochsRecord> lost_epochs;
 };
 
 // Applies frames in log order. A frame whose object needs a page load delays those after it.
@@ -97,6 +98,7 @@ class Index {
   std::optional<Epoch> FindCompleteEpoch(const ObjectId& object) const;
   Epoch GetEmptyJoinEpoch(const ObjectId& object) const;
   std::vector<Version> GetCommittedBounds(GroupId group) const;
+  LostEpochsRecord GetLostEpochs(GroupId group) const;
 
   // Performs one step of `manifest.pass`, updates `manifest` except its chunks, and returns the rows to
   // save. Rows expire only here, so that replay sees the same tombstones as the first application.
@@ -134,6 +136,7 @@ class Index {
   absl::btree_map<GroupId, GroupRemovals> removals_;
   absl::btree_map<GroupId, std::vector<Version>> committed_bounds_;
   absl::btree_map<GroupId, EmptyJoin> empty_joins_;
+  absl::btree_map<GroupId, LostEpochsRecord> lost_epochs_;
   JoinFileSystemRecord file_system_;
   WitnessLogRecord witnessed_log_;
   bool has_lost_records_ = false;

@@ -48,6 +48,7 @@ class LogStore final : public Store {
     return index_.FindCompleteEpoch(object);
   }
   Epoch GetEmptyJoinEpoch(const ObjectId& object) const override { return index_.GetEmptyJoinEpoch(object); }
+  LostEpochsRecord GetLostEpochs(GroupId group) const override { return index_.GetLostEpochs(group); }
   std::vector<Version> GetCommittedBounds(GroupId group) const override {
     return index_.GetCommittedBounds(group);
   }

@@ -141,9 +141,17 @@ struct ExpireEvictionsRecord {
   std::vector<ObjectExpiry> objects;
 };
 
+// Holds the fields of the same names in GroupInfo, which a restore of the metadata may roll back. Replaces
+// the group's earlier record, and is withdrawn by a DropGroupRecord.
+struct LostEpochsRecord {
+  GroupId group;
+  Epoch first_intact_epoch;
+  uint64_t lost_version = 0;
+};
+
 using Record = std::variant<WriteRecord, DiscardRecord, DropObjectRecord, DropGroupRecord, DeleteFilesRecord,
                             RequestsRecord, AcknowledgeLossRecord, CompleteEpochRecord, JoinFileSystemRecord,
                             WitnessLogRecord, CommittedVersionsRecord, EmptyJoinRecord, StaleObjectRecord,
-                            DeleteChunksRecord, EvictExtentsRecord, ExpireEvictionsRecord>;
+                            DeleteChunksRecord, EvictExtentsRecord, ExpireEvictionsRecord, LostEpochsRecord>;
 
 }  // namespace fairfs

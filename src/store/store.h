@@ -179,6 +179,8 @@ class Store {
   virtual Epoch GetEmptyJoinEpoch(const ObjectId& object) const = 0;
   // Returns the bounds of the group's CommittedVersionsRecord, or none.
   virtual std::vector<Version> GetCommittedBounds(GroupId group) const = 0;
+  // Returns the group's record, or one with `lost_version` 0.
+  virtual LostEpochsRecord GetLostEpochs(GroupId group) const = 0;
   virtual bool IsFileDeleted(FileId file) const = 0;
   // The stamp of the first restore after the file's deletion, or zero if there is no such tombstone.
   virtual uint64_t GetUndeletionStamp(FileId file) const = 0;

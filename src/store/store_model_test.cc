@@ -105,6 +105,7 @@ class Model {
   void ApplyAlternative(const DeleteChunksRecord& /*record*/) {}
   void ApplyAlternative(const EvictExtentsRecord& /*record*/) {}
   void ApplyAlternative(const ExpireEvictionsRecord& /*record*/) {}
+  void ApplyAlternative(const LostEpochsRecord& /*record*/) {}
 
   ModelState state_;
 };

@@ -452,6 +452,57 @@ TEST_F(LostGroupTest, OldCopyOfAReopenedBaseGivesAnErrorAndDoesNotMigrate) {
   EXPECT_ERROR(Read(reader, 100, 4), ErrorCode::kCorrupt);
 }
 
+class LostGroupRestoreTest : public LostGroupTest {
+ protected:
+  void MigrateNewVersion() {
+    data_ = MakeData(data_.size(), 2);
+    PutFile(data_);
+    Migrate();
+  }
+
+  void BackUp() {
+    RunFor(6s);  // Flushes the store.
+    backup_ = cluster_->FindLeader()->image();
+  }
+
+  void Restore() {
+    users_.clear();
+    ASSERT_OK(cluster_->RestoreMetadata(backup_));
+    RunFor(30s);
+  }
+
+  MemoryStoreImage backup_;
+};
+
+TEST_F(LostGroupRestoreTest, RestoreKeepsALossThatWasAcceptedAfterTheBackup) {
+  LoseGroupExceptForOldCopy([&] {
+    MigrateNewVersion();
+    BackUp();
+  });
+  for (int count = 0; count < 2; ++count) {
+    Restore();
+    ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+  }
+}
+
+TEST_F(LostGroupRestoreTest, AttachmentRecordsTheLossOfTheMembersInTheBackup) {
+  LeaveOnlyOldCopy([&] {
+    MigrateNewVersion();
+    BackUp();
+  });
+  Restore();
+  ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+}
+
+TEST_F(LostGroupRestoreTest, OldCopyDoesNotHideABaseFromAfterTheBackup) {
+  BackUp();
+  LoseGroupExceptForOldCopy([&] { MigrateNewVersion(); }, 2 * kMiB);
+  Restore();
+  const File reader = Open(AddUser(), /*is_writable=*/false);
+  EXPECT_ERROR(Read(reader, 2 * kMiB, 4), ErrorCode::kCorrupt);
+  EXPECT_EQ(Read(reader, 6 * kMiB, 4).value(), data_.substr(6 * kMiB, 4));
+}
+
 class LostGroupExpiryTest : public LostGroupTest {
  protected:
   static constexpr Duration kExpiryInterval = 5min;
