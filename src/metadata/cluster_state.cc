@@ -288,6 +288,8 @@ Result<void> ClusterState::AttachGroups(const AttachGroupsRequest& request) {
                         .mode = DiskMode::kRemoved};
     SubmitChanges({.disks = {disk}});
   }
+  // No disk has ever had data, and none answers a listing before the map has a group.
+  if (map_.groups.empty() && ListDisksHidingBases(map_).empty()) AttachCodeTables({});
   return {};
 }
 
