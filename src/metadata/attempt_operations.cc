@@ -268,7 +268,6 @@ Result<MigratableSegments> Execute(Operation& operation, const ListMigratableSeg
                      GetPoolName(map, pool));
   FAIRFS_RETURN_IF_ERROR(ChooseCodeTable(map, *inode));
   FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
-  FAIRFS_RETURN_IF_ERROR(WaitForExposedBases(operation, *inode));
   MigratableSegments reply{.capability = BuildCapability(operation, {request.file, /*is_readable=*/true})};
   for (const SegmentLayout& layout :
        LoadSegments(operation.transaction, *inode, request.first_index, uint64_t{1} << 32,

@@ -4,7 +4,6 @@
 
 #include "common/parse.h"
 #include "metadata/cluster_state.h"
-#include "metadata/dead_bytes.h"
 #include "metadata/operations.h"
 #include "metadata/paths.h"
 #include "protocol/archive_marker.h"
@@ -127,7 +126,6 @@ Result<EmptyReply> SetAcl(Operation& operation, const SetExtendedAttributeReques
       SetAccessAcl(*inode, std::move(*acl));
     }
   }));
-  RecordExposure(operation.transaction, *inode, inode->attributes.uid);
   inode->attributes.change_time = operation.transaction.time();
   StoreInode(operation.transaction, *inode);
   return EmptyReply();
@@ -184,7 +182,6 @@ Result<FileAttributes> Execute(Operation& operation, const SetAttributesRequest&
   const bool changes_owner = request.uid || request.gid;
   const bool changes_times = request.access_time || request.modification_time;
   if (!changes_owner && !changes_times && !request.mode) return inode->GetAttributes();
-  const FileAttributes old_attributes = attributes;
   if (changes_owner) {
     FAIRFS_RETURN_IF_ERROR(ChangeOwner(operation, *inode, request.uid.value_or(attributes.uid),
                                        request.gid.value_or(attributes.gid)));
@@ -194,8 +191,6 @@ Result<FileAttributes> Execute(Operation& operation, const SetAttributesRequest&
   // A later audit would undo the change.
   if (request.modification_time) FAIRFS_RETURN_IF_ERROR(WaitForAudit(operation, *inode));
   if (request.mode) FAIRFS_RETURN_IF_ERROR(WaitForAuditOfSetIdBits(operation, *inode));
-  if (MayHaveNewReaders(old_attributes, *inode))
-    RecordExposure(operation.transaction, *inode, old_attributes.uid);
   attributes.change_time = operation.transaction.time();
   StoreInode(operation.transaction, *inode);
   return inode->GetAttributes();

@@ -15,23 +15,17 @@ constexpr Duration kPollDelay = 100ms;
 constexpr Duration kRequestTimeout = 4s;
 constexpr Duration kFirstRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 10min;
-constexpr Duration kMaxExposureRetryDelay = 10s;  // Readers are waiting.
 
 }  // namespace
 
-BaseRewriter::BaseRewriter(SpeculativeState& state, Transport& transport, const ClusterState& cluster,
-                           Observer on_rewritten)
-    : state_(state),
-      executor_(state.executor()),
-      transport_(transport),
-      cluster_(cluster),
-      on_rewritten_(std::move(on_rewritten)) {
+BaseRewriter::BaseRewriter(SpeculativeState& state, Transport& transport, const ClusterState& cluster)
+    : state_(state), executor_(state.executor()), transport_(transport), cluster_(cluster) {
   lifetime_.SchedulePeriodically(executor_, kStepInterval, [this] { RunStep(); });
 }
 
 void BaseRewriter::HandleCommit(const WriteSet& writes) {
   ForEachWrite<RewriteRecord>(writes, Table::kRewrite, [&](std::string_view key, const auto& record) {
-    if (record) QueueFile(FileId{GetKeyInteger(key, 0)}, record->has_exposure ? 0s : kTruncationDelay);
+    if (record) QueueFile(FileId{GetKeyInteger(key, 0)}, kTruncationDelay);
   });
 }
 
@@ -76,34 +70,20 @@ void BaseRewriter::ReviewFile(FileId file) {
   Transaction transaction(state_);
   std::string key = MakeKey(Table::kRewrite, file);
   std::optional<RewriteRecord> record = transaction.Get<RewriteRecord>(key);
-  Result<Inode> inode = LoadInode(transaction, file);
+  const Result<Inode> inode = LoadInode(transaction, file);
   if (record && inode) {
-    const std::optional<BaseExposure>& exposure = inode->exposure;
-    // Such an attempt may still commit dead bytes, or has yet to delete them.
-    if (inode->is_truncating || inode->NeedsAudit() ||
-        (exposure && MayHaveAttempt(transaction, file, exposure->last_base)))
-      return ScheduleReview(file, kPollDelay);
+    if (inode->is_truncating || inode->NeedsAudit()) return ScheduleReview(file, kPollDelay);
     const std::vector<SegmentLayout> segments =
         LoadSegments(transaction, *inode, record->first_index, uint64_t{1} << 32, kRewritePageSegmentCount,
                      ScanOrder::kAscending);
     for (const SegmentLayout& layout : segments) {
-      if (exposure ? HasExposedBase(layout, exposure->last_base) : HasHeavilyTruncatedBase(layout))
-        return StartCommand({file, layout.index}, /*is_for_truncation=*/!exposure);
+      if (HasHeavilyTruncatedBase(layout)) return StartCommand({file, layout.index});
     }
     if (segments.size() == kRewritePageSegmentCount && segments.back().index != UINT32_MAX) {
       record->first_index = segments.back().index + 1;
       transaction.Put(std::move(key), *record);
       transaction.Submit();
       return ScheduleReview(file, 0s);
-    }
-    if (exposure) {
-      // A newer base may have been truncated meanwhile.
-      inode->exposure.reset();
-      StoreInode(transaction, *inode);
-      transaction.Put(std::move(key), RewriteRecord());
-      transaction.Submit();
-      ScheduleReview(file, kTruncationDelay);
-      return on_rewritten_(file);
     }
   }
   files_.erase(file);
@@ -112,7 +92,7 @@ void BaseRewriter::ReviewFile(FileId file) {
   transaction.Submit();
 }
 
-void BaseRewriter::StartCommand(SegmentId segment, bool is_for_truncation) {
+void BaseRewriter::StartCommand(SegmentId segment) {
   FileState& file = files_.at(segment.file);
   if (std::exchange(file.segment_index, segment.index) != segment.index) file.command_count = 0;
   std::vector<const DiskInfo*> disks;
@@ -121,24 +101,19 @@ void BaseRewriter::StartCommand(SegmentId segment, bool is_for_truncation) {
   }
   if (disks.empty()) return ScheduleReview(segment.file, kRequestTimeout);
   const Address& address = disks[executor_.GenerateRandom() % disks.size()]->address;
-  SendCommand(
-      address,
-      {.segment = segment, .command_id = executor_.GenerateRandom(), .is_for_truncation = is_for_truncation});
+  SendCommand(address,
+              {.segment = segment, .command_id = executor_.GenerateRandom(), .is_for_truncation = true});
 }
 
 void BaseRewriter::SendCommand(const Address& address, const MigrateSegmentRequest& request) {
-  SendRequest(
-      transport_, address, request, kRequestTimeout,
-      lifetime_.Guard([this, address, request](const Result<MigrateSegmentReply>& reply) {
-        if (reply && !reply->is_complete) return SendCommand(address, request);
-        const FileId file = request.segment.file;
-        // A reader may have begun to wait during the command.
-        const auto record = Transaction(state_).Get<RewriteRecord>(MakeKey(Table::kRewrite, file));
-        const Duration max_delay = record && record->has_exposure ? kMaxExposureRetryDelay : kMaxRetryDelay;
-        // Also after a success, which need not have replaced the base.
-        ScheduleReview(
-            file, ComputeBackoff(executor_, files_.at(file).command_count++, kFirstRetryDelay, max_delay));
-      }));
+  SendRequest(transport_, address, request, kRequestTimeout,
+              lifetime_.Guard([this, address, request](const Result<MigrateSegmentReply>& reply) {
+                if (reply && !reply->is_complete) return SendCommand(address, request);
+                const FileId file = request.segment.file;
+                // Also after a success, which need not have replaced the base.
+                ScheduleReview(file, ComputeBackoff(executor_, files_.at(file).command_count++,
+                                                    kFirstRetryDelay, kMaxRetryDelay));
+              }));
 }
 
 }  // namespace fairfs

@@ -1,4 +1,4 @@
-// Makes storage servers encode the bases with dead bytes again. Runs on the leader.
+// Makes storage servers encode truncated bases again. Runs on the leader.
 #pragma once
 
 #include <set>
@@ -11,11 +11,7 @@ namespace fairfs {
 // It takes each RewriteRecord to its end, whichever leader has logged it. See metadata/dead_bytes.h.
 class BaseRewriter {
  public:
-  // Runs when the removal of a file's Inode::exposure has been submitted.
-  using Observer = absl::AnyInvocable<void(FileId)>;
-
-  BaseRewriter(SpeculativeState& state, Transport& transport, const ClusterState& cluster,
-               Observer on_rewritten);
+  BaseRewriter(SpeculativeState& state, Transport& transport, const ClusterState& cluster);
 
   void HandleCommit(const WriteSet& writes);
 
@@ -33,13 +29,12 @@ class BaseRewriter {
   void ScheduleReview(FileId file, Duration delay);
   void ReviewFile(FileId file);
   void SendCommand(const Address& address, const MigrateSegmentRequest& request);
-  void StartCommand(SegmentId segment, bool is_for_truncation);
+  void StartCommand(SegmentId segment);
 
   SpeculativeState& state_;
   Executor& executor_;
   Transport& transport_;
   const ClusterState& cluster_;
-  Observer on_rewritten_;
   std::optional<KeyRange> unscanned_records_ = MakePrefixRange(MakeKey(Table::kRewrite));
   std::map<FileId, FileState> files_;
   std::set<std::pair<TimePoint, FileId>> queue_;  // By FileState::due_time.

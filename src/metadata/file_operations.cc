@@ -8,7 +8,6 @@
 #include "metadata/bases.h"
 #include "metadata/buffer_grants.h"
 #include "metadata/cluster_state.h"
-#include "metadata/dead_bytes.h"
 #include "metadata/lost_writers.h"
 #include "metadata/operations.h"
 #include "metadata/paths.h"
@@ -249,7 +248,6 @@ Result<Inode> OpenExistingFile(Operation& operation, Inode&& inode, const OpenRe
   const uint32_t mask = (request.is_readable || !request.is_writable ? read_mask : 0) |
                         (request.is_writable || request.truncate ? W_OK : 0);
   if (!is_authorized) FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), inode, mask));
-  if (!is_authorized && request.is_readable) FAIRFS_RETURN_IF_ERROR(WaitForExposedBases(operation, inode));
   if (request.checks_execution) FAIRFS_RETURN_IF_ERROR(CheckCannotBeExecuting(inode));
   if (request.is_writable || request.truncate)
     FAIRFS_RETURN_IF_ERROR(WaitForBufferedWrites(operation, inode));

@@ -112,7 +112,7 @@ Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, L
       trimmer_(trimmer),
       auditor_(state_, transport, cluster_, trimmer, reclaimer_,
                [this](FileId file) { ResumeBlockedRequests(file); }),
-      migrations_(state_, transport, cluster_, [this](FileId file) { ResumeBlockedRequests(file); }),
+      migrations_(state_, transport, cluster_),
       expirer_(state_, transport, cluster_, options.expiry_interval),
       lost_writers_(state_, transport, cluster_, trimmer, leases_.fences()),
       disk_witness_(executor, transport, replica, poller, cluster_.committed_map()) {

@@ -32,13 +32,12 @@ bool WouldCrowdPool(const ClusterState& cluster, const ObjectId& object, const C
 
 }  // namespace
 
-MigrationTable::MigrationTable(SpeculativeState& state, Transport& transport, const ClusterState& cluster,
-                               BaseRewriter::Observer on_rewritten)
+MigrationTable::MigrationTable(SpeculativeState& state, Transport& transport, const ClusterState& cluster)
     : state_(state),
       executor_(state.executor()),
       cluster_(cluster),
       attempts_(state, transport, cluster),
-      rewriter_(state, transport, cluster, std::move(on_rewritten)) {
+      rewriter_(state, transport, cluster) {
   lifetime_.SchedulePeriodically(executor_, kClaimTimeout, [this] {
     std::erase_if(claims_,
                   [&](const auto& entry) { return entry.second.expiry_time <= executor_.GetTime(); });

@@ -10,8 +10,7 @@ namespace fairfs {
 
 class MigrationTable {
  public:
-  MigrationTable(SpeculativeState& state, Transport& transport, const ClusterState& cluster,
-                 BaseRewriter::Observer on_rewritten);
+  MigrationTable(SpeculativeState& state, Transport& transport, const ClusterState& cluster);
 
   // These may change the claims, which is harmless if they are executed again.
   Result<ClaimedSegment> Execute(Operation& operation, const ClaimSegmentRequest& request);

@@ -2,7 +2,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "metadata/dead_bytes.h"
 #include "metadata/operations.h"
 #include "metadata/paths.h"
 #include "metadata/trash.h"
@@ -222,10 +221,6 @@ Result<EmptyReply> Execute(Operation& operation, const RenameRequest& request) {
   Inode& source_directory = source->directory;
   Inode& destination_directory =
       destination->directory.GetId() == source_directory.GetId() ? source_directory : destination->directory;
-  if (destination_directory.GetId() != source_directory.GetId()) {
-    RecordExposure(transaction, *moved, moved->attributes.uid);
-    if (is_exchange) RecordExposure(transaction, *replaced, replaced->attributes.uid);
-  }
   if (replaced && !is_exchange) KeepInTrash(operation, destination_directory, destination->name, *replaced);
   RemoveEntry(transaction, source_directory, source->name, *moved);
   if (replaced) {
@@ -274,7 +269,6 @@ Result<FileAttributes> Execute(Operation& operation, const LinkRequest& request)
   }
   FAIRFS_RETURN_IF_ERROR(ChangeChargedInode(operation.transaction, *inode, QuotaLimits::kEnforce,
                                             [&] { ++attributes.link_count; }));
-  if (path->directory.GetId() != inode->parent) RecordExposure(operation.transaction, *inode, attributes.uid);
   AddOtherLink(operation.transaction, *inode, path->directory.GetId());
   MoveInto(operation.transaction, path->directory, path->name, *inode);
   return inode->GetAttributes();

@@ -121,20 +121,11 @@ struct TrashState {
   FileId restored_copy;       // The latest, or zero.
 };
 
-// More users may read the file since `last_base` was issued. See metadata/dead_bytes.h.
-struct BaseExposure {
-  static constexpr size_t kRequiredFieldCount = 2;
-
-  BaseId last_base;
-  uint32_t owner_uid = 0;  // Before that change.
-};
-
 // The file may have bases that must be encoded again. See BaseRewriter.
 struct RewriteRecord {
-  static constexpr size_t kRequiredFieldCount = 2;
+  static constexpr size_t kRequiredFieldCount = 1;
 
   uint32_t first_index = 0;  // The segments below it have none.
-  bool has_exposure = false;
 };
 
 struct Inode {
@@ -197,7 +188,6 @@ struct Inode {
   std::optional<TrashState> trash;
   bool has_shared_handle = false;     // It counts in `handle_count`. See SharedHandleTable.
   uint64_t truncated_base_bytes = 0;  // Its bases store them past their ends, so its quotas count them too.
-  std::optional<BaseExposure> exposure;
 
   // A restore may have lost its bases.
   bool MayHaveEvictions() const { return has_bases || !lost_generations.empty(); }

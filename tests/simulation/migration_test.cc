@@ -115,33 +115,6 @@ class MigrationScenario : public Scenario {
         .used_bytes;
   }
 
-  template <typename Request>
-  void CallAsRoot(Request request) {
-    request.context = {.id = {ClientId{++last_client_id_}, 1, 1}};
-    ASSERT_OK(cluster_->CallServer(cluster_->FindLeader()->GetAddress(), request));
-  }
-  void ChangeMode(uint32_t mode) { CallAsRoot(SetAttributesRequest{.path = MakeFilePath(0), .mode = mode}); }
-
-  // Sends `request` as a user without any key.
-  template <typename Request>
-  Result<typename Request::Reply> CallAsOtherUser(Request request) {
-    constexpr uint32_t kUid = 1001;
-    ProcessExecutor executor(cluster_->scheduler(), "user");
-    const auto transport = cluster_->network().CreateTransport(executor, "user", {.uid = kUid, .gid = kUid});
-    request.context = {.credentials = {.uid = kUid, .gid = kUid}, .id = {ClientId{++last_client_id_}, 1, 1}};
-    return cluster_->WaitForCallback<typename Request::Reply>([&](auto done) {
-      SendRequest(*transport, cluster_->FindLeader()->GetAddress(), request, 10s, std::move(done));
-    });
-  }
-  Result<OpenReply> OpenAsOtherUser() { return CallAsOtherUser(OpenRequest{.path = MakeFilePath(0)}); }
-
-  std::set<BaseId> ListBasesWithChunks() {
-    std::set<BaseId> ids;
-    const auto chunks = ListStoredChunks(*cluster_).value();
-    for (const auto& [location, description] : chunks) ids.insert(description.base.id);
-    return ids;
-  }
-
  private:
   struct HeldCall {
     Address address;
@@ -149,7 +122,6 @@ class MigrationScenario : public Scenario {
     Callback<Message> done;
   };
 
-  uint64_t last_client_id_ = 1000;
   MessageType held_type_ = 0;
   std::string held_host_;
   std::vector<HeldCall> held_calls_;
@@ -565,69 +537,6 @@ TEST_F(MigrationScenario, TruncationRemovesABaseWithoutRemainingData) {
   EXPECT_THAT(ListBases(), SizeIs(1));
   EXPECT_EQ(GetChargedBytes(), kSecondSegment + 8);
   ExpectRuns(kSecondSegment, 3 * kLength, {{kSecondSegment, kSecondSegment + 8, kNoWrite}});
-}
-
-TEST_F(MigrationScenario, NewReaderGetsNoCapabilityWhileChunksHaveDeadBytes) {
-  for (const Operation& removal : {MakeTruncation(kLength - 8), MakeWrite(0, 8)}) {
-    TearDown();
-    StartCluster();
-    ChangeMode(0600);
-    ASSERT_OK(cluster_->MigrateFile(0));
-    const BaseId old_base = ListBases().at(0).id;
-    Run(1, removal);
-    ChangeMode(0644);
-    ASSERT_OK(OpenAsOtherUser());
-    EXPECT_THAT(ListBasesWithChunks(), ElementsAre(testing::Gt(old_base)));
-  }
-}
-
-TEST_F(MigrationScenario, NameInAnotherDirectoryExposesNoDeadBytes) {
-  const PathReference destination{.path = "public/file"};
-  for (const bool is_link : {false, true}) {
-    TearDown();
-    StartCluster();
-    ASSERT_OK(cluster_->MigrateFile(0));
-    const BaseId old_base = ListBases().at(0).id;
-    Run(1, MakeWrite(0, 8));
-    CallAsRoot(MakeNodeRequest{.path = {.path = "public"}, .mode = 0755});
-    if (is_link) {
-      CallAsRoot(LinkRequest{.source = MakeFilePath(0), .destination = destination});
-    } else {
-      CallAsRoot(RenameRequest{.source = MakeFilePath(0), .destination = destination});
-    }
-    ASSERT_OK(CallAsOtherUser(OpenRequest{.path = destination}));
-    EXPECT_THAT(ListBasesWithChunks(), ElementsAre(testing::Gt(old_base)));
-  }
-}
-
-TEST_F(MigrationScenario, NewReaderWaitsForAnAttemptThatHasEncodedDeadBytes) {
-  StartCluster();
-  ChangeMode(0600);
-  MigrateUntil(CommitAttemptRequest::kType);
-  const BaseId old_base = *ListBasesWithChunks().begin();
-  Run(1, MakeWrite(0, 8));
-  ChangeMode(0644);
-  const FileId file{
-      cluster_->CallServer(cluster_->FindLeader()->GetAddress(), StatRequest{.path = MakeFilePath(0)})
-          .value()
-          .inode};
-  EXPECT_ERROR(CallAsOtherUser(ListMigratableSegmentsRequest{.file = file}), ErrorCode::kUnavailable);
-  EXPECT_ERROR(OpenAsOtherUser(), ErrorCode::kUnavailable);
-  FailHeldRequest();
-  ASSERT_OK(WaitForMigration());
-  ASSERT_OK(OpenAsOtherUser());
-  EXPECT_THAT(ListBasesWithChunks(), ElementsAre(testing::Gt(old_base)));
-}
-
-TEST_F(MigrationScenario, ChangeOfModeRewritesNoBaseWithoutDeadBytes) {
-  StartCluster();
-  ChangeMode(0600);
-  ASSERT_OK(cluster_->MigrateFile(0));
-  const BaseId base = ListBases().at(0).id;
-  ChangeMode(0644);
-  ASSERT_OK(OpenAsOtherUser());
-  RunFor(20s);
-  EXPECT_THAT(ListBasesWithChunks(), ElementsAre(base));
 }
 
 }  // namespace
