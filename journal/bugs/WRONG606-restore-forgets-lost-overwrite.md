@@ -15,3 +15,5 @@
 
 **Limits.** The rule counts bytes, so later writes or migrations of the same object that are at least as large hide the loss. So do a move or truncation of the segment, and a backup without these records.
 The disks would have to store the accepted loss. Setting the group's `lost_version` from one missing object was rejected: a deleted file looks the same.
+
+**Later.** Disks now store an accepted loss (WRONG711), so `restore/later_change_hides_lost_overwrite_from_restore` passes too, with a later write or a truncation.

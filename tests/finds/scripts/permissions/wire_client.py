@@ -161,7 +161,7 @@ class Session:
         disk_id, epoch, address = self.find_primary(file["groups"][0])
         target = pack("IQIIIQ", file["groups"][0], file["inode"], 0, disk_id, epoch, file["generation"])
         tag = file["capability"][8:16] + pack("QIQQQQQ", 0, 1, 0, self.client_id, 0, 0, 0)
-        target += file["capability"] + pack("IBQQB", 65536, 0, 0, 2**64 - 1, 0)
+        target += file["capability"] + pack("IBQQBB", 65536, 0, 0, 2**64 - 1, 0, 0)
         body = target + tag + pack("QIIBB", 0, length, 0, 0, 0)
         code, reply_body, payload = Connection(self.cluster_directory, address).call(101, body)
         return payload if code == 0 else reply_body.decode()
