@@ -63,9 +63,7 @@ class FrameDecoder {
   void OfferPayload(Buffer payload) { offered_payload_ = std::move(payload); }
 
   // Whether the stream is inside a frame that has no payload.
-  bool IsInsideBody() const {
-    return header_position_ == kFrameHeaderSize && frame_.message.payload.size() == 0;
-  }
+  bool IsInsideBody() const { return header_position_ == kFrameHeaderSize && frame_.message.payload.empty(); }
 
   // Returns the memory that the incomplete frame holds.
   size_t GetBufferedBytes() const;
