@@ -17,3 +17,5 @@
 The disks would have to store the accepted loss. Setting the group's `lost_version` from one missing object was rejected: a deleted file looks the same.
 
 **Later.** Disks now store an accepted loss (WRONG711), so `restore/later_change_hides_lost_overwrite_from_restore` passes too, with a later write or a truncation.
+
+**Still open.** A model tester showed one more case: the backup is made during the migration, and `BaseAuditor` takes the adopted base for later than the backup (`restore/restore_undoes_overwrite_during_migration`).

@@ -55,8 +55,12 @@ Result<LocalNode> LocalNode::Open(CopySession&, const std::string& path) {
 }
 
 Result<std::string> LocalNode::FindCanonicalPath(CopySession&, const std::string& path) {
+  // Unlike realpath, this needs no permission to search the ancestors of the working directory.
+  const FileDescriptor descriptor(open(path.c_str(), O_PATH | O_CLOEXEC));
+  FAIRFS_RETURN_IF_ERROR(CheckSystemCall(descriptor ? 0 : -1, "open", path));
   std::error_code error;
-  std::string absolute_path = std::filesystem::canonical(path, error);
+  std::string absolute_path =
+      std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor.get()), error);
   if (error) return MakeSystemError(error.value(), "cannot find the absolute path of " + path);
   return absolute_path;
 }
