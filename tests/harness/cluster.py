@@ -5,7 +5,6 @@ import os
 import shutil
 import signal
 import subprocess
-import sys
 import tempfile
 import time
 import tomllib
@@ -14,7 +13,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from harness.build import LIBRARY_PATH, PROGRAM, SOURCE_DIRECTORY, import_fairfs, use_python_package
-from harness.processes import pause_processes, run_program
+from harness.processes import exit_on_signal, pause_processes, run_program
 from harness.waiting import poll_until, wait_until
 
 DAEMON_KINDS = ("etcd", "metadata", "storage")
@@ -43,7 +42,7 @@ class Cluster:
         self.cleanup = contextlib.ExitStack()  # Runs at the end, before the processes are killed.
 
     def __enter__(self) -> Self:
-        self._outer_handler = signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+        self._outer_handler = signal.signal(signal.SIGTERM, exit_on_signal)
         self._outer_config = os.environ.get("FAIRFS_CONFIG")
         os.environ["FAIRFS_CONFIG"] = str(self.config_path)
         try:

@@ -3,11 +3,42 @@ import contextlib
 import os
 import signal
 import subprocess
+import sys
+import threading
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 from harness.waiting import poll_until
+
+_fork_state = threading.local()
+
+
+def exit_on_signal(*_: object) -> NoReturn:
+    """A SIGTERM handler that unwinds the stack. Forked children get the default action instead."""
+    sys.exit(2)
+
+
+def _block_sigterm() -> None:
+    # Python discards the signals that a child's handlers receive before os.fork() has returned.
+    _fork_state.signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+
+
+def _restore_signal_mask() -> None:
+    signal.pthread_sigmask(signal.SIG_SETMASK, _fork_state.signal_mask)
+
+
+def _reset_sigterm_handler() -> None:
+    # A Python handler runs only between bytecodes. If its signal arrives just before a blocking call, it does
+    # not run until that call returns, which for a worker in Pool.terminate() is never.
+    if signal.getsignal(signal.SIGTERM) is exit_on_signal:
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    _restore_signal_mask()
+
+
+os.register_at_fork(
+    before=_block_sigterm, after_in_parent=_restore_signal_mask, after_in_child=_reset_sigterm_handler
+)
 
 
 def run_program(

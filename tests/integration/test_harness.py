@@ -1,11 +1,14 @@
 """The faults of tests/harness take effect, and the example of docs/testing.md runs."""
 import os
 import re
+import signal
 import subprocess
 import sys
+import time
 
 import pytest
 from conftest import REPOSITORY, wait_until
+from harness.cluster import Cluster
 from harness.files import compare_files, put_files
 from harness.local_cluster import LocalCluster
 
@@ -30,6 +33,20 @@ def test_pause_kill_and_wipe(has_child_daemons):
         cluster.start_daemon("storage-1")
         wait_until(lambda: any(disk["id"] == 3 for disk in cluster.get_status().get("disks", [])))
         assert compare_files(cluster, contents) == []
+    assert not cluster.directory.exists()
+
+
+def test_sigterm_unwinds_the_parent_and_kills_a_forked_child():
+    with pytest.raises(SystemExit), Cluster() as cluster:
+        for _ in range(20):
+            if (child_pid := os.fork()) == 0:
+                try:
+                    time.sleep(60)
+                finally:
+                    os._exit(0)
+            os.kill(child_pid, signal.SIGTERM)
+            assert os.waitstatus_to_exitcode(os.waitpid(child_pid, 0)[1]) == -signal.SIGTERM
+        signal.raise_signal(signal.SIGTERM)
     assert not cluster.directory.exists()
 
 
