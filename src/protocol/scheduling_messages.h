@@ -25,6 +25,16 @@ struct RequestTag {
   Duration client_wait{};       // The time from the start of the operation to this attempt.
   ServiceNote note;
   uint64_t written_bytes = 0;  // For a write: the total length of the earlier writes through its handle.
+  uint64_t credit_id = 0;      // Of the link credit that the receiver has granted for the payload, or 0.
+  TimePoint send_time;         // Of the payload, estimated on the receiver's clock. Zero if unknown.
+};
+
+// What a reply says about the link of the server that sends it. See link_messages.h.
+struct LinkNotice {
+  uint64_t credit_id = 0;     // Unless 0, the receiver of the reply returns this credit at once.
+  bool needs_credit = false;  // Large payloads for this server must wait for credit.
+  TimePoint server_time;      // For RequestTag::send_time. Zero in a reply that has no notice.
+  Duration reply_wait{};      // How long the job's next large reply would take to cross the link.
 };
 
 struct ServiceReceipt {
@@ -40,6 +50,7 @@ struct ServiceReceipt {
   Duration min_latency{};
   // For a read: the job waits much longer at this disk than at its others, so it should use other replicas.
   bool is_bottleneck = false;
+  LinkNotice link;
 };
 
 struct JobSettings {
@@ -82,6 +93,15 @@ struct JobLoad {
   float reserved_cost_per_s = 0;  // The job's cluster-wide reservation, in the unit of `cost_per_s`.
 };
 
+// The large payloads that a server receives, copies included, averaged over about 0.3 s.
+struct LinkLoad {
+  float bytes_per_s = 0;
+  // The time that one takes to get its credit, to cross the network and to be handled by its shard. The
+  // server is at the limit of its link or its CPU if `is_limited`, and `bytes_per_s` is then that limit.
+  float wait_s = 0;
+  bool is_limited = false;
+};
+
 // What placement knows about the load on a disk.
 struct DiskLoad {
   static constexpr size_t kRequiredFieldCount = 5;
@@ -91,6 +111,7 @@ struct DiskLoad {
   std::vector<JobLoad> jobs;        // The busiest client jobs.
   float other_fraction = 0;         // The time that the remaining client jobs use.
   float excess_wait_s = 0;          // By how much the jobs wait longer here than on their average disk.
+  LinkLoad link;                    // The same for all disks of a server.
 };
 
 }  // namespace fairfs

@@ -121,6 +121,7 @@ struct ReadRequest {
   uint32_t streaming_unit = 0;
   bool may_redirect = false;  // Allows ReadReply::is_redirected.
   bool may_divert = false;    // Allows it together with ServiceReceipt::is_bottleneck.
+  std::optional<Duration> max_reply_wait;  // Allows it if LinkNotice::reply_wait is longer.
 };
 
 struct DataEndReply {

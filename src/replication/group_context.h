@@ -8,6 +8,7 @@
 #include "common/executor.h"
 #include "protocol/cluster_map.h"
 #include "protocol/cluster_messages.h"
+#include "protocol/remote_link.h"
 #include "replication/flash_shares.h"
 #include "replication/growth_tracker.h"
 #include "replication/lost_page.h"
@@ -50,6 +51,7 @@ struct DiskContext {
   std::map<GroupId, std::map<Epoch, uint64_t>> first_uncommitted_sequences;
   FlashShares flash_shares;
   bool is_reopened = false;  // The disk has failed earlier in this process.
+  std::map<DiskId, RemoteLink> peer_links;
 
   Store& GetStore() const { return storage.GetStore(); }
   // Returns true if this disk's copy of `object` can replace the lost pieces that have `version`.

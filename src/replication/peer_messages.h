@@ -17,12 +17,16 @@ struct MemberTarget {
   Epoch epoch;
 };
 
+struct ReplicateReply {
+  LinkNotice link;
+};
+
 // Sent by the primary; answered when `record` is durable. Idempotent.
 struct ReplicateRequest {
   static constexpr size_t kRequiredFieldCount = 4;
   static constexpr MessageType kType = 200;
   static constexpr Access kAccess = Access::kServerOnly;
-  using Reply = EmptyReply;
+  using Reply = ReplicateReply;
 
   MemberTarget target;
   uint64_t committed_below = 0;  // See LeaseEntry.

@@ -112,8 +112,8 @@ Coroutine UncommittedCopier::CopyRanges(FetchRequest request, bool includes_hole
   const std::vector<GroupMember> peers = group_->ListPeers();
   for (const GroupMember& peer : peers) {
     if (group_->is_retired) co_return done(group_->MakeRetiredError());
-    const Result<WithPayload<EmptyReply>> reply =
-        co_await AwaitCallback<WithPayload<EmptyReply>>([&](auto resume) {
+    const Result<WithPayload<ReplicateReply>> reply =
+        co_await AwaitCallback<WithPayload<ReplicateReply>>([&](auto resume) {
           SendRequest(group_->disk.transport, group_->GetAddress(peer.disk), Lane::kData,
                       ReplicateRequest{group_->MakeTarget(peer.disk), 0, group_->MakeTag(kUrgentJob), record,
                                        /*is_latest=*/true},

@@ -387,7 +387,11 @@ void StorageShard::RegisterMemberHandlers() {
       [](ServedDisk&, GroupReplica& replica, auto request, Buffer payload, auto done) {
         if (const Result<void> verified = VerifyPayload(request.record.pieces, payload); !verified)
           return done(ForwardError(verified));
-        replica.Replicate(std::move(request), std::move(payload), OmitPayload(std::move(done)));
+        replica.Replicate(std::move(request), std::move(payload),
+                          [done = std::move(done)](const Result<EmptyReply>& stored) mutable {
+                            if (!stored) return done(ForwardError(stored));
+                            done(WithPayload<ReplicateReply>{});
+                          });
       });
   RegisterGroupHandler<ReplicateEvictionRequest>(
       [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {

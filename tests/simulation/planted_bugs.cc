@@ -8,7 +8,7 @@ namespace {
 void ForgeReplicaReply(const InterceptedCall& call) {
   if (call.request.type != ReplicateRequest::kType) return;
   call.executor.Post([done = std::exchange(call.done, [](const Result<Message>&) {})]() mutable {
-    done(Message{ReplicateRequest::kType, Encode(EmptyReply{})});
+    done(Message{ReplicateRequest::kType, Encode(ReplicateReply{})});
   });
 }
 

@@ -160,9 +160,9 @@ class Session:
     def read_first_bytes(self, file, length):
         disk_id, epoch, address = self.find_primary(file["groups"][0])
         target = pack("IQIIIQ", file["groups"][0], file["inode"], 0, disk_id, epoch, file["generation"])
-        tag = file["capability"][8:16] + pack("QIQQQQQ", 0, 1, 0, self.client_id, 0, 0, 0)
+        tag = file["capability"][8:16] + pack("QIQQQQQQQ", 0, 1, 0, self.client_id, 0, 0, 0, 0, 0)
         target += file["capability"] + pack("IBQQBB", 65536, 0, 0, 2**64 - 1, 0, 0)
-        body = target + tag + pack("QIIBB", 0, length, 0, 0, 0)
+        body = target + tag + pack("QIIBBB", 0, length, 0, 0, 0, 0)
         code, reply_body, payload = Connection(self.cluster_directory, address).call(101, body)
         return payload if code == 0 else reply_body.decode()
 

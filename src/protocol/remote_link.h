@@ -1,0 +1,43 @@
+// What a sender knows about the link of one server.
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/scheduling_messages.h"
+
+namespace fairfs {
+
+// Smaller payloads need no credit.
+inline constexpr size_t kMinCreditSize = 16 * kKiB;
+
+class RemoteLink {
+ public:
+  void RecordNotice(const LinkNotice& notice, TimePoint now) {
+    if (notice.server_time == TimePoint()) return;
+    notice_time_ = now;
+    needs_credit_ = notice.needs_credit;
+    // The reply with the shortest delay gives the highest offset.
+    if (const Duration offset = notice.server_time.time_since_epoch() - now.time_since_epoch();
+        offset >= clock_offset_ || now >= offset_time_ + kOffsetRenewalAge) {
+      clock_offset_ = offset;
+      offset_time_ = now;
+    }
+  }
+
+  bool NeedsCredit(TimePoint now) const { return needs_credit_ && now < notice_time_ + kLifetime; }
+  // Returns the value for RequestTag::send_time.
+  TimePoint EstimateTime(TimePoint now) const {
+    return now < offset_time_ + kLifetime ? now + clock_offset_ : TimePoint();
+  }
+
+ private:
+  static constexpr Duration kOffsetRenewalAge = 1s;
+  static constexpr Duration kLifetime = 10s;  // Clocks drift by about a millisecond in this time.
+
+  TimePoint notice_time_ = TimePoint::min();
+  TimePoint offset_time_ = TimePoint::min();
+  Duration clock_offset_{};
+  bool needs_credit_ = false;
+};
+
+}  // namespace fairfs
