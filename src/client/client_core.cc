@@ -10,6 +10,16 @@
 namespace fairfs {
 namespace {
 
+void FetchFileSystemId(ClientContext& context, const Deadline& deadline, Callback<uint64_t> done) {
+  context.map_cache.Refresh([&context, deadline, done = std::move(done)](const Result<void>& result) mutable {
+    if (result) return done(context.map_cache.map().GetIdentity().id);
+    if (ClassifyError(result.error().code) == ErrorClass::kPermanent) return done(ForwardError(result));
+    if (deadline.HasPassed(context.executor.GetTime()))
+      return done(deadline.MakeExpiryError(/*may_have_taken_effect=*/false, result.error().message));
+    FetchFileSystemId(context, deadline, std::move(done));
+  });
+}
+
 void QueryAttributes(ClientContext& context, const RequestContext& caller, FileId file,
                      const Deadline& deadline, Callback<FileAttributes> done) {
   Callback<void> query = [&context, caller, file, deadline,
@@ -311,6 +321,10 @@ void ClientCore::Truncate(TruncateRequest request, const CallOptions& options,
                          if (!flushed) return done(ForwardError(flushed));
                          SendTruncation(context, std::move(request), deadline, std::move(done));
                        });
+}
+
+void ClientCore::GetFileSystemId(const CallOptions& options, Callback<uint64_t> done) {
+  FetchFileSystemId(*context_, context_->metadata.MakeDeadline(options), std::move(done));
 }
 
 void ClientCore::FlushBufferedWrites(const CallOptions& options, Callback<void> done) {

@@ -219,6 +219,9 @@ class ClientCore {
                    Callback<FileAttributes> done);
   void Truncate(TruncateRequest request, const CallOptions& options, Callback<FileAttributes> done);
 
+  // Returns FileSystemIdentity::id, from the leader's map.
+  void GetFileSystemId(const CallOptions& options, Callback<uint64_t> done);
+
   LeaseClient& GetLeaseClient();
   // Retries and lease polls do not count.
   uint64_t GetMetadataCallCount() const;

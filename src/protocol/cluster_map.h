@@ -45,6 +45,8 @@ struct DiskInfo {
   // While this is set, the disk's old data is not copied elsewhere if it is down. The leader clears it.
   std::optional<WallTime> maintenance_end_time;
   bool is_given_up = false;  // `disk accept-loss` has named it since it was last up, so no read waits for it.
+  // It has reported a failure, and a group that it has left since may still lack a second full copy.
+  bool has_failed = false;
 
   bool IsPlaceable() const { return is_up && mode == DiskMode::kActive; }
   // Outside the leader, `sequence_floor` and `recorded_free_bytes` can be of any age, but this is current.

@@ -19,6 +19,19 @@ inline constexpr size_t kMaxJobNameLength = 128;
 // The limit on `sequence - completed_below`. Beyond it, a request gets kUnavailable.
 inline constexpr uint64_t kMaxMetadataRequestWindow = 65536;
 
+struct IdRange {
+  uint32_t first = 0;
+  uint32_t count = 0;
+};
+
+// The effective Linux capabilities of a process. They apply to the inodes whose uid and gid its user
+// namespace maps.
+struct ProcessCapabilities {
+  uint64_t mask = 0;  // Bit CAP_CHOWN, and so on.
+  std::vector<IdRange> mapped_uids;
+  std::vector<IdRange> mapped_gids;
+};
+
 // Only a peer that holds the cluster key may claim a uid other than its own.
 struct Credentials {
   static constexpr size_t kRequiredFieldCount = 3;
@@ -28,6 +41,9 @@ struct Credentials {
   std::vector<uint32_t> groups;
   // Set by the leader: the user's groups that the request does not name. They only deny access.
   std::vector<uint32_t> omitted_groups;
+  ProcessCapabilities capabilities;
+  // A mount cannot see the process, and its kernel has checked the request with the process's groups.
+  bool has_unknown_groups = false;
 };
 
 // The `id.sequence` of the OpenRequest that created the handle, so a client that abandons an open can still
