@@ -12,6 +12,7 @@
 #include "fakes/memory_log.h"
 #include "fakes/memory_store.h"
 #include "fakes/memory_transport.h"
+#include "fakes/model_links.h"
 #include "host_executor.h"
 #include "metadata/metadata_service.h"
 #include "migration/migration_worker.h"
@@ -24,7 +25,8 @@ inline constexpr Duration kModelHopTime = 150us;
 
 struct ModelOptions {
   Duration hop_time = kModelHopTime;
-  bool has_late_timers = false;  // On the storage servers; see HostExecutor.
+  Duration link_buffer_time = 20ms;  // See ModelLinks.
+  bool has_late_timers = false;      // On the storage servers; see HostExecutor.
   DiskOptions disk;
   bool is_placement_load_aware = true;
   std::optional<MigrationConfig> migration;  // If absent, the servers have no workers.
@@ -41,12 +43,13 @@ class ModelCluster {
   ModelCluster(Executor& executor, Executor& metadata_executor, const ModelOptions& options = {})
       : executor_(executor),
         options_(options),
+        links_(executor, options.link_buffer_time),
         log_(metadata_executor, log_state_),
         store_(metadata_executor, image_) {
     network_.SetDeliveryPolicy([this](const Envelope& envelope) {
-      return Delivery{.delay = options_.hop_time,
-                      .is_dropped = disconnected_hosts_.contains(envelope.source) ||
-                                    disconnected_hosts_.contains(envelope.destination)};
+      if (disconnected_hosts_.contains(envelope.source) || disconnected_hosts_.contains(envelope.destination))
+        return Delivery{.is_dropped = true};
+      return links_.SendMessage(envelope, options_.hop_time);
     });
     metadata_.emplace(metadata_executor, AddTransport(metadata_executor, "metadata"), log_, store_,
                       MetadataOptions{.addresses = {kMetadataAddress},
@@ -123,6 +126,10 @@ class ModelCluster {
   // Drops every message from and to `server`, until ReconnectServer.
   void DisconnectServer(ServerId server) { disconnected_hosts_.insert(GetHostName(server)); }
   void ReconnectServer(ServerId server) { disconnected_hosts_.erase(GetHostName(server)); }
+  // Limits each direction of the link of `server`, which is unlimited until the first call.
+  void SetLinkRate(ServerId server, double bytes_per_s) { links_.SetRate(GetHostName(server), bytes_per_s); }
+  // The bytes that have entered the limited link of `server` towards it.
+  uint64_t GetReceivedBytes(ServerId server) const { return links_.GetReceivedBytes(GetHostName(server)); }
   void SetSlowFactor(ServerId server, double factor) {
     for (ModelledDevice* device : servers_.at(server.value).devices) device->SetSlowFactor(factor);
   }
@@ -158,6 +165,7 @@ class ModelCluster {
   Executor& executor_;
   const ModelOptions options_;
   std::set<std::string, std::less<>> disconnected_hosts_;
+  ModelLinks links_;
   MemoryNetwork network_;
   std::vector<std::unique_ptr<Transport>> transports_;
   MemoryLogState log_state_;

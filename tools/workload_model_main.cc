@@ -4,7 +4,8 @@
 // and off_s are ignored. A fault that stops a server only disconnects it.
 // Clients write zeros. The extra key round_trip_ms sets the network's delay, and late_timers=true delays the
 // servers' timers as a busy machine does. With plant_bases=true, each input file starts as a migrated one,
-// which is much quicker than writing and migrating it.
+// which is much quicker than writing and migrating it. link_schedule.h has the keys that limit the servers'
+// links.
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 #include <spdlog/cfg/env.h>
@@ -18,6 +19,7 @@
 #include "bench/physical_limit.h"
 #include "bench/report.h"
 #include "fakes/manual_executor.h"
+#include "link_schedule.h"
 #include "migration/file_migrator.h"
 #include "model_cluster.h"
 #include "storage_server/disk_options.h"
@@ -251,12 +253,15 @@ Result<void> RunModel(const std::string& path, const std::string& directory,
   });
   const bool has_late_timers = std::erase(overrides, "late_timers=true") != 0;
   const bool plants_bases = std::erase(overrides, "plant_bases=true") != 0;
+  const Result<LinkSchedule> link_schedule = ExtractLinkSchedule(overrides);
+  FAIRFS_RETURN_IF_ERROR(link_schedule);
   const Result<Workload> workload = LoadWorkload(path, overrides, nullptr);
   FAIRFS_RETURN_IF_ERROR(workload);
   ManualExecutor executor(workload->seed);
   ModelCluster cluster(
       executor, executor,
       {.hop_time = ConvertFromSeconds(round_trip_ms / 2000),
+       .link_buffer_time = ConvertFromSeconds(link_schedule->buffer_ms / 1000),
        .has_late_timers = has_late_timers,
        .disk = BuildDiskOptions(workload->scheduler),
        .is_placement_load_aware = workload->scheduler.use_load_aware_placement,
@@ -311,7 +316,16 @@ Result<void> RunModel(const std::string& path, const std::string& directory,
   const ResourceUsage first = SampleTotals(cluster, workload->disks_per_server);
   for (ModelJob& job : jobs) job.Start(workload->duration, results.rows);
   ScheduleFaults(executor, cluster, *workload);
+  const std::vector<LinkChange> link_changes = ListLinkChanges(*link_schedule, *workload);
+  for (const LinkChange& change : link_changes) {
+    executor.ScheduleAfter(change.time,
+                           [&cluster, change] { cluster.SetLinkRate(change.server, change.bytes_per_s); });
+  }
   executor.RunFor(workload->duration);
+  if (!link_changes.empty()) {
+    fmt::print("The links allow writes of {:.0f} MiB/s\n",
+               ComputeMeanLinkCapacity(link_changes, workload->duration) / 2 / kMiB);
+  }
   const ResourceUsage last = SampleTotals(cluster, workload->disks_per_server);
   const double seconds = ConvertToSeconds(workload->duration);
   results.usage = {.disk_busy_fraction = (last.disk_busy_fraction - first.disk_busy_fraction) / seconds,

@@ -1,4 +1,4 @@
-// The sending side of a host's network link, in virtual time.
+// One direction of a host's network link, in virtual time.
 #pragma once
 
 #include <algorithm>
@@ -11,6 +11,9 @@ namespace fairfs {
 class LinkQueue {
  public:
   explicit LinkQueue(double bytes_per_second) : bytes_per_second_(bytes_per_second) {}
+
+  // Messages that are already queued keep their times.
+  void SetRate(double bytes_per_second) { bytes_per_second_ = bytes_per_second; }
 
   // Returns how long a message of `size` bytes that is queued at `now` takes to leave the host.
   Duration Enqueue(size_t size, TimePoint now) {

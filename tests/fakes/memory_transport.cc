@@ -17,12 +17,12 @@ struct MemoryNetwork::State {
     return entry == endpoints.end() ? nullptr : entry->second;
   }
 
-  // Returns the delay of each copy of the message that arrives.
-  std::vector<Duration> ChooseDelays(const Envelope& envelope) {
+  // Returns an entry for each copy of the message that arrives.
+  std::vector<Delivery> ChooseDeliveries(const Envelope& envelope) {
     const Delivery delivery = policy ? policy(envelope) : Delivery{};
     if (delivery.is_dropped) return {};
-    if (delivery.duplicate_delay) return {delivery.delay, *delivery.duplicate_delay};
-    return {delivery.delay};
+    if (delivery.duplicate_delay) return {delivery, {.delay = *delivery.duplicate_delay}};
+    return {delivery};
   }
 
   DeliveryPolicy policy;
@@ -71,16 +71,16 @@ class MemoryNetwork::Endpoint final : public Transport {
     }
 
     const size_t size = request.body.size() + request.payload.size();
-    const auto delays = state_->ChooseDelays({host_, call.server_host, lane, false, request.type, size});
-    for (const Duration delay : delays) {
+    for (const Delivery& delivery :
+         state_->ChooseDeliveries({host_, call.server_host, lane, false, request.type, size})) {
       if (server == nullptr) {
-        ScheduleTask(delay, [call_id, address](Endpoint& self) {
+        ScheduleDelivery(delivery, [call_id, address](Endpoint& self) {
           self.SendReply(call_id, MakeError(ErrorCode::kUnavailable, "connection to {} refused", address));
         });
         continue;
       }
-      server->ScheduleTask(delay, [handler = listener->second.handler, request, peer = identity_,
-                                   caller_id = id_, call_id](Endpoint& self) mutable {
+      server->ScheduleDelivery(delivery, [handler = listener->second.handler, request, peer = identity_,
+                                          caller_id = id_, call_id](Endpoint& self) mutable {
         (*handler)(peer, std::move(request), self.MakeReplyCallback(caller_id, call_id));
       });
     }
@@ -115,6 +115,15 @@ class MemoryNetwork::Endpoint final : public Transport {
     });
   }
 
+  void ScheduleDelivery(const Delivery& delivery, absl::AnyInvocable<void(Endpoint&)> task) {
+    if (delivery.enter_link) {
+      task = [enter_link = delivery.enter_link, task = std::move(task)](Endpoint& self) mutable {
+        self.ScheduleTask(enter_link(), std::move(task));
+      };
+    }
+    ScheduleTask(delivery.delay, std::move(task));
+  }
+
   Callback<Message> MakeReplyCallback(uint64_t caller_id, uint64_t call_id) {
     return [state = state_, server_id = id_, caller_id, call_id](Result<Message> reply) {
       Endpoint* caller = state->FindEndpoint(caller_id);
@@ -131,9 +140,9 @@ class MemoryNetwork::Endpoint final : public Transport {
     if (entry == calls_.end()) return;
     const PendingCall& call = entry->second;
     const size_t size = reply ? reply->body.size() + reply->payload.size() : 0;
-    for (const Duration delay :
-         state_->ChooseDelays({call.server_host, host_, call.lane, true, call.type, size})) {
-      ScheduleTask(delay, [call_id, reply = reply](Endpoint& self) mutable {
+    for (const Delivery& delivery :
+         state_->ChooseDeliveries({call.server_host, host_, call.lane, true, call.type, size})) {
+      ScheduleDelivery(delivery, [call_id, reply = reply](Endpoint& self) mutable {
         self.CompleteCall(call_id, std::move(reply));
       });
     }

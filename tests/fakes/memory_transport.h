@@ -1,6 +1,7 @@
 // An in-process network of transports, for tests and the simulator.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -24,6 +25,8 @@ struct Delivery {
   Duration delay = 50us;
   bool is_dropped = false;
   std::optional<Duration> duplicate_delay;  // If set, a second copy arrives after this delay.
+  // If set, it is called after the delay, and returns the further time that the destination's link takes.
+  std::function<Duration()> enter_link;
 };
 
 using DeliveryPolicy = absl::AnyInvocable<Delivery(const Envelope&)>;
