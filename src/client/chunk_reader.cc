@@ -388,17 +388,17 @@ void ChunkReader::CheckReads() {
   std::vector<uint64_t> changed_ids;
   for (const auto& [id, read] : reads_) {
     bool has_changed = false;
-    const auto check_source = [&](Source& source) {
+    const auto check_source = [&](Source& source, size_t replacement_count) {
       if (source.request_id == 0) return;
       if (!map_cache_.map().disks[source.request_disk.value].is_up) {
         CancelRequest(source);
         has_changed = true;
-      } else if (!source.is_late && storage_.ShouldHedge(source.request_id)) {
+      } else if (!source.is_late && storage_.ShouldHedge(source.request_id, replacement_count)) {
         has_changed = source.is_late = true;
       }
     };
-    check_source(read->target);
-    std::ranges::for_each(read->others, check_source);
+    check_source(read->target, read->code().data_count);
+    for (Source& source : read->others) check_source(source, /*replacement_count=*/1);
     if (has_changed) changed_ids.push_back(id);
   }
   for (const uint64_t id : changed_ids) {

@@ -245,12 +245,13 @@ void RunDecoder::ScheduleCheck() {
   if ((runs_.empty() && kept_pieces_.empty()) || std::exchange(is_check_scheduled_, true)) return;
   executor_.ScheduleAfter(kDeadlineCheckInterval, [this] {
     is_check_scheduled_ = false;
-    const auto is_late = [this](const Run::Request& request) {
-      return request.id != 0 &&
-             (!map_cache_.map().disks[request.disk.value].is_up || storage_.ShouldHedge(request.id));
-    };
     for (auto entry = runs_.begin(); entry != runs_.end();) {
       const Run& run = *entry->second;
+      // The readers of a run that ends repeat all of its requests.
+      const auto is_late = [&](const Run::Request& request) {
+        return request.id != 0 && (!map_cache_.map().disks[request.disk.value].is_up ||
+                                   storage_.ShouldHedge(request.id, run.requests.size()));
+      };
       const bool has_ended = run.pending_count == 0 ? executor_.GetTime() - run.use_time > kIdleTimeout
                                                     : std::ranges::any_of(run.requests, is_late);
       entry = has_ended ? RemoveRun(entry) : std::next(entry);

@@ -3,6 +3,7 @@
 #include "common/backoff.h"
 #include "protocol/chunk_messages.h"
 #include "protocol/extent_messages.h"
+#include "protocol/server_time.h"
 #include "scheduler/tuning.h"
 
 namespace fairfs {
@@ -275,26 +276,27 @@ void StorageClient::SendRead(const Address& address, const PendingRequest& pendi
                             request.streaming_unit, pending.may_redirect, pending.may_divert};
   const Lane lane = request.length < kMinStripeUnit ? Lane::kControl : Lane::kData;
   const auto inspection = std::make_shared<ReadInspection>();
+  HedgingPolicy& policy = GetHedgingPolicy(request);
   transport_.CallWithHooks(
       address, lane, {ReadRequest::kType, Encode(message)}, kAttemptTimeout * (1 << pending.timeout_exponent),
       CreateReadHooks({request.offset, request.offset + request.length}, pending.destination, inspection),
-      DecodeReplyFor<ReadRequest>(
-          [this, attempt, inspection, is_small = IsSmallRead(request)](Result<WithPayload<ReadReply>> reply) {
-            selector_.RecordReadEnd(attempt.disk);
-            if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
-            if (inspection->is_copied || !reply->payload.empty()) {
-              (is_small ? small_read_hedging_ : bulk_read_hedging_)
-                  .RecordLatency(executor_.GetTime() - attempt.send_time);
-            }
-            StorageReply data{.valid_length = reply->body.valid_length,
-                              .hole_end = reply->body.hole_end,
-                              .payload = std::move(reply->payload),
-                              .is_copied = inspection->is_copied,
-                              .unwritten_ranges = std::move(reply->body.unwritten_ranges),
-                              .has_ignored_data = reply->body.has_ignored_data};
-            HandleAttemptResult(attempt, AttemptReply{reply->body.receipt, std::move(data),
-                                                      inspection->is_intact, reply->body.is_redirected});
-          }));
+      DecodeReplyFor<ReadRequest>([this, attempt, inspection, &policy,
+                                   read = policy.StartRead(attempt.length, attempt.send_time)](
+                                      Result<WithPayload<ReadReply>> reply) {
+        selector_.RecordReadEnd(attempt.disk);
+        const bool has_data = reply && (inspection->is_copied || !reply->payload.empty());
+        policy.FinishRead(read, has_data ? std::optional(GetServerTime(reply->body.receipt)) : std::nullopt,
+                          executor_.GetTime());
+        if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
+        StorageReply data{.valid_length = reply->body.valid_length,
+                          .hole_end = reply->body.hole_end,
+                          .payload = std::move(reply->payload),
+                          .is_copied = inspection->is_copied,
+                          .unwritten_ranges = std::move(reply->body.unwritten_ranges),
+                          .has_ignored_data = reply->body.has_ignored_data};
+        HandleAttemptResult(attempt, AttemptReply{reply->body.receipt, std::move(data), inspection->is_intact,
+                                                  reply->body.is_redirected});
+      }));
 }
 
 void StorageClient::SendChunkRead(const Address& address, const PendingRequest& pending, Attempt attempt) {
@@ -304,19 +306,20 @@ void StorageClient::SendChunkRead(const Address& address, const PendingRequest& 
                                  request.tag, request.offset, request.length,     target.is_relayed};
   const Lane lane = request.length < kMinStripeUnit ? Lane::kControl : Lane::kData;
   const auto inspection = std::make_shared<ReadInspection>();
+  HedgingPolicy& policy = GetHedgingPolicy(request);
   transport_.CallWithHooks(
       address, lane, {ReadChunkRequest::kType, Encode(message)},
       kAttemptTimeout * (1 << pending.timeout_exponent), CreateChunkReadHooks(request.length, inspection),
-      DecodeReplyFor<ReadChunkRequest>([this, attempt, inspection, is_small = IsSmallRead(request)](
+      DecodeReplyFor<ReadChunkRequest>([this, attempt, inspection, &policy,
+                                        read = policy.StartRead(attempt.length, attempt.send_time)](
                                            Result<WithPayload<ReadChunkReply>> reply) {
+        const bool has_data = reply && reply->body.receipt.is_admitted;
+        policy.FinishRead(read, has_data ? std::optional(GetServerTime(reply->body.receipt)) : std::nullopt,
+                          executor_.GetTime());
         if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
-        if (reply->body.receipt.is_admitted) {
-          if (!inspection->is_intact) {
-            return HandleAttemptResult(attempt,
-                                       MakeError(ErrorCode::kUnavailable, "a piece was damaged in transit"));
-          }
-          (is_small ? small_chunk_hedging_ : bulk_chunk_hedging_)
-              .RecordLatency(executor_.GetTime() - attempt.send_time);
+        if (has_data && !inspection->is_intact) {
+          return HandleAttemptResult(attempt,
+                                     MakeError(ErrorCode::kUnavailable, "a piece was damaged in transit"));
         }
         HandleAttemptResult(attempt,
                             AttemptReply{reply->body.receipt, {.payload = std::move(reply->payload)}});
@@ -474,6 +477,7 @@ void StorageClient::HandleSuccess(PendingRequest& pending, const Attempt& attemp
     }
     request.source->RecordReceipt(GetDiskPool(map_cache_.map(), attempt.disk), result.receipt,
                                   request.tag.client_wait);
+    request.source->transit_time = executor_.GetTime() - attempt.send_time - GetServerTime(result.receipt);
     request.source->statistics.retry_count += pending.attempt_count - pending.redirect_count - 1;
   }
   CompleteRequest(pending, std::move(result.reply), min_time);
@@ -631,6 +635,12 @@ void StorageClient::CheckRequests() {
   ScheduleCheck();
 }
 
+HedgingPolicy& StorageClient::GetHedgingPolicy(const StorageRequest& request) {
+  if (request.kind == RequestKind::kChunkRead)
+    return IsSmallRead(request) ? small_chunk_hedging_ : bulk_chunk_hedging_;
+  return IsSmallRead(request) ? small_read_hedging_ : bulk_read_hedging_;
+}
+
 void StorageClient::HedgeIfLate(PendingRequest& pending, TimePoint now) {
   const DiskId disk = pending.request.target.disk;
   // After this time, the secondary knows that the write which made it refuse the read has committed.
@@ -642,8 +652,7 @@ void StorageClient::HedgeIfLate(PendingRequest& pending, TimePoint now) {
   }
   // While a disk answers other requests, a read may be waiting for its job's share, as it would on the other.
   const Duration silence = now - std::max(pending.send_time, selector_.GetReplyTime(disk));
-  HedgingPolicy& policy = IsSmallRead(pending.request) ? small_read_hedging_ : bulk_read_hedging_;
-  if (!policy.TryHedge(silence, pending.request.tag.client_wait)) return;
+  if (!GetHedgingPolicy(pending.request).TryHedge({silence, pending.request.tag.client_wait}, now)) return;
   selector_.RecordFailure(disk, now);
   pending.needs_primary = false;
   pending.avoided_disk = disk;
@@ -651,17 +660,18 @@ void StorageClient::HedgeIfLate(PendingRequest& pending, TimePoint now) {
   RouteRequest(pending);
 }
 
-bool StorageClient::ShouldHedge(uint64_t request_id) {
+bool StorageClient::ShouldHedge(uint64_t request_id, size_t extra_read_count) {
   const PendingRequest* pending = FindRequest(request_id);
   if (pending == nullptr) return false;
   const TimePoint now = executor_.GetTime();
   const DiskId disk = pending->request.target.disk;
-  if (selector_.IsSuspect(disk, now)) return true;
-  if (pending->state != State::kInFlight) return false;
-  const Duration silence = now - std::max(pending->send_time, selector_.GetReplyTime(disk));
-  HedgingPolicy& policy = IsSmallRead(pending->request) ? small_chunk_hedging_ : bulk_chunk_hedging_;
-  if (!policy.TryHedge(silence, pending->request.tag.client_wait)) return false;
-  selector_.RecordFailure(disk, now);
+  const bool is_suspect = selector_.IsSuspect(disk, now);
+  if (!is_suspect && pending->state != State::kInFlight) return false;
+  const TimePoint start_time = is_suspect ? pending->submit_time : pending->send_time;
+  const HedgingPolicy::LateRead read{now - std::max(start_time, selector_.GetReplyTime(disk)),
+                                     pending->request.tag.client_wait, extra_read_count, is_suspect};
+  if (!GetHedgingPolicy(pending->request).TryHedge(read, now)) return false;
+  if (!is_suspect) selector_.RecordFailure(disk, now);
   return true;
 }
 

@@ -26,6 +26,7 @@ struct RequestSource {
   std::function<bool(bool ignores_lost_locks)> may_write;
   // Runs after kUnavailable for a write, because the cause may be a fence. See FencedWriter.
   std::function<void()> request_write_access;
+  Duration transit_time{};  // Of the last successful attempt: its latency, less its time in the server.
 
   void RecordReceipt(PoolId pool, const ServiceReceipt& receipt, Duration client_wait) {
     notes.RecordReceipt(pool, receipt);
@@ -109,7 +110,8 @@ class StorageClient {
   void Cancel(uint64_t request_id);
 
   // True if the chunk read is so late that its data should also be decoded. Its disk is then suspect.
-  bool ShouldHedge(uint64_t request_id);
+  // A budget is charged for `extra_read_count` reads.
+  bool ShouldHedge(uint64_t request_id, size_t extra_read_count);
   // True if the disk has failed a request recently, and has answered none since.
   bool IsSuspect(DiskId disk) { return selector_.IsSuspect(disk, executor_.GetTime()); }
 
@@ -222,6 +224,7 @@ class StorageClient {
   DiskId ChooseChunkHop(DiskId target);
   bool IsReachable(DiskId disk);
   const Address& GetAddress(DiskId disk) const { return map_cache_.map().disks[disk.value].address; }
+  HedgingPolicy& GetHedgingPolicy(const StorageRequest& request);
   // In both, the first attempt stays in flight, and whichever succeeds first completes the request.
   void HedgeIfLate(PendingRequest& pending, TimePoint now);
   void RelayIfUnreachable(PendingRequest& pending, TimePoint now);
