@@ -1,6 +1,7 @@
 #include "client/extent_fetcher.h"
 
 #include "common/checksum.h"
+#include "protocol/link_messages.h"
 #include "scheduler/tuning.h"
 
 namespace fairfs {
@@ -152,8 +153,10 @@ void ExtentFetcher::SendRead(const std::shared_ptr<HandleState>& handle, ReadExt
   const Address& address = BeginRequest(request.target);
   request.tag.note =
       handle->source().notes.BuildNote(GetDiskPool(context_.map_cache.map(), request.target.disk), now);
-  auto handle_reply = [this, handle, request, start_time, now](Result<WithPayload<ReadReply>> reply) mutable {
+  auto handle_reply = [this, handle, request, start_time, now,
+                       address](Result<WithPayload<ReadReply>> reply) mutable {
     if (!reply) return ReportProgress(ForwardError(reply));
+    ReturnCredit(context_.transport, address, reply->body.receipt.link.credit_id);
     if (reply->body.receipt.is_admitted) {
       const Duration latency = context_.executor.GetTime() - start_time;
       mean_latency_ += (latency - mean_latency_) / (mean_latency_ == 0s ? 1 : 8);

@@ -23,6 +23,10 @@ constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kChannelLifetime = 10s;
 // Reads avoid a disk for this long after it has reported that it is their job's bottleneck.
 constexpr Duration kBottleneckLifetime = 2s;
+constexpr Duration kReplyWaitLifetime = 500ms;
+constexpr Duration kMaxReplyWait = 1min;
+// A smaller difference is not worth a miss in the server's read-ahead.
+constexpr Duration kMinReplyWaitDifference = 100ms;
 constexpr uint64_t kInitialWindowBytes = 16 * kMiB;
 // A disk defers a request at once, so after this time it has admitted those in flight. Its next reply may
 // take over a second. Meanwhile a small window would hide the queued requests from its admission and its
@@ -113,6 +117,7 @@ void StorageClient::RouteRequest(PendingRequest& pending) {
     request.target.disk = selector_.SelectReplica(*group, location, pending.avoided_disk, now);
   }
   AvoidBottleneck(pending, *group, now);
+  AvoidSlowLink(pending, *group, now);
   pending.next_hop = ChooseNextHop(*group, request.target.disk);
   request.target.is_relayed = pending.next_hop != request.target.disk;
   if (request.kind == RequestKind::kDataEnd) return SendAttempt(pending, nullptr);
@@ -159,6 +164,31 @@ void StorageClient::AvoidBottleneck(PendingRequest& pending, const GroupInfo& gr
   }
   if (is_target_bottleneck) request.target.disk = other->disk;
   pending.may_redirect = false;
+}
+
+void StorageClient::AvoidSlowLink(PendingRequest& pending, const GroupInfo& group, TimePoint now) {
+  StorageRequest& request = pending.request;
+  pending.max_reply_wait.reset();
+  if (request.kind != RequestKind::kRead || request.length < kMinCreditSize || pending.needs_primary ||
+      pending.failure_count != 0 || pending.unanswered_count != 0 || !selector_.CanRedirect(group, now))
+    return;
+  const auto other = std::ranges::find_if(group.members, [&](const GroupMember& member) {
+    return member.is_synced && member.disk != request.target.disk;
+  });
+  if (other == group.members.end()) return;
+  const auto get_wait = [&](DiskId disk) {
+    const ServerLinkState& state = GetLinkState(disk);
+    return now - state.reply_wait_time < kReplyWaitLifetime ? state.reply_wait : Duration();
+  };
+  const auto get_max_wait = [&](DiskId alternative) {
+    return 2 * get_wait(alternative) + kMinReplyWaitDifference;
+  };
+  DiskId alternative = other->disk;
+  if (get_wait(request.target.disk) > get_max_wait(alternative)) {
+    std::swap(request.target.disk, alternative);
+    pending.may_redirect = pending.may_divert = false;
+  }
+  pending.max_reply_wait = get_max_wait(alternative);
 }
 
 void StorageClient::RecordBottleneck(Channel& channel) {
@@ -214,12 +244,58 @@ void StorageClient::DrainChannel(Channel& channel) {
     channel.queue.erase(channel.queue.begin());
     channel.in_flight_bytes = in_flight_bytes;
     channel.use_time = executor_.GetTime();
-    SendAttempt(pending, &channel);
+    NeedsCredit(pending) ? RequestCredit(pending, channel) : SendAttempt(pending, &channel);
   }
 }
 
-void StorageClient::SendAttempt(PendingRequest& pending, Channel* channel) {
+bool StorageClient::NeedsCredit(const PendingRequest& pending) {
+  const StorageRequest& request = pending.request;
+  return request.kind == RequestKind::kWrite && request.length >= kMinCreditSize &&
+         !request.target.is_relayed &&
+         GetLinkState(request.target.disk).link.NeedsCredit(executor_.GetTime());
+}
+
+void StorageClient::RequestCredit(PendingRequest& pending, Channel& channel) {
+  const StorageRequest& request = pending.request;
+  pending.state = State::kAwaitingCredit;
+  WriteCreditRequest message{request.target, request.tag, request.length};
+  message.tag.client_wait = executor_.GetTime() - request.operation_start_time;
+  SendRequest(transport_, GetAddress(request.target.disk), Lane::kData, message, Buffer(), kAttemptTimeout,
+              [this, &channel, id = pending.id, number = ++pending.credit_request_count,
+               disk = request.target.disk, length = request.length](Result<WithPayload<CreditReply>> reply) {
+                if (reply) {
+                  selector_.RecordReply(disk, executor_.GetTime());
+                  GetLinkState(disk).link.RecordNotice(reply->body.link, executor_.GetTime());
+                }
+                PendingRequest* waiting = FindRequest(id);
+                if (waiting != nullptr && waiting->state == State::kAwaitingCredit &&
+                    waiting->credit_request_count == number) {
+                  HandleCreditReply(*waiting, channel, std::move(reply));
+                } else {
+                  if (reply) ReturnCredit(transport_, GetAddress(disk), reply->body.credit_id);
+                  channel.in_flight_bytes -= length;
+                }
+                DrainChannel(channel);
+              });
+}
+
+void StorageClient::HandleCreditReply(PendingRequest& pending, Channel& channel,
+                                      Result<WithPayload<CreditReply>> reply) {
+  if (reply && reply->body.credit_id == 0) {
+    pending.last_failure = "the job waits for its share of the server's link";
+    return RequestCredit(pending, channel);
+  }
+  if (reply) return SendAttempt(pending, &channel, reply->body.credit_id);
+  // Only the write itself can learn what has become of its earlier attempts.
+  if (reply.error().code != ErrorCode::kStaleGeneration || pending.MayHaveTakenEffect())
+    return SendAttempt(pending, &channel);
+  channel.in_flight_bytes -= pending.request.length;
+  CompleteRequest(pending, ForwardError(reply));
+}
+
+void StorageClient::SendAttempt(PendingRequest& pending, Channel* channel, uint64_t credit_id) {
   StorageRequest& request = pending.request;
+  request.tag.credit_id = credit_id;
   // Read before every check, so that a pause after one counts towards the age of a write.
   pending.send_time = executor_.GetTime();
   // The disks may have forgotten an old write, and would apply it again. CheckRequests ends the request.
@@ -272,8 +348,9 @@ void StorageClient::SendAttempt(PendingRequest& pending, Channel* channel) {
 void StorageClient::SendRead(const Address& address, const PendingRequest& pending, Attempt attempt) {
   const StorageRequest& request = pending.request;
   selector_.RecordReadStart(attempt.disk);
-  const ReadRequest message{request.target,         request.tag,          request.offset,    request.length,
-                            request.streaming_unit, pending.may_redirect, pending.may_divert};
+  const ReadRequest message{
+      request.target,         request.tag,          request.offset,     request.length,
+      request.streaming_unit, pending.may_redirect, pending.may_divert, pending.max_reply_wait};
   const Lane lane = request.length < kMinStripeUnit ? Lane::kControl : Lane::kData;
   const auto inspection = std::make_shared<ReadInspection>();
   HedgingPolicy& policy = GetHedgingPolicy(request);
@@ -339,6 +416,7 @@ void StorageClient::SendWrite(const Address& address, const PendingRequest& pend
                        shard_clocks_[attempt.disk].GetLowerBound(attempt.send_time),
                        leader_clock_.GetLowerBound(attempt.send_time)};
   message.preceding_bytes = request.preceding_bytes;
+  message.tag.send_time = GetLinkState(attempt.disk).link.EstimateTime(attempt.send_time);
   if (request.get_max_age) {
     message.max_age = request.get_max_age();
     message.is_withdrawn = !message.max_age;
@@ -397,9 +475,21 @@ void StorageClient::AdaptDeliveryWindow(Channel& channel, const Attempt& attempt
   }
 }
 
+void StorageClient::RecordLinkNotice(const Attempt& attempt, const LinkNotice& notice) {
+  if (notice.server_time == TimePoint()) return;
+  ReturnCredit(transport_, GetAddress(attempt.disk), notice.credit_id);
+  ServerLinkState& state = GetLinkState(attempt.disk);
+  if (attempt.kind == RequestKind::kWrite) return state.link.RecordNotice(notice, executor_.GetTime());
+  state.reply_wait = std::clamp<Duration>(notice.reply_wait, 0s, kMaxReplyWait);
+  state.reply_wait_time = executor_.GetTime();
+}
+
 void StorageClient::HandleAttemptResult(const Attempt& attempt, Result<AttemptReply> result) {
   Channel* channel = attempt.channel;
-  if (result) selector_.RecordReply(attempt.disk, executor_.GetTime());
+  if (result) {
+    selector_.RecordReply(attempt.disk, executor_.GetTime());
+    RecordLinkNotice(attempt, result->receipt.link);
+  }
   if (channel != nullptr) {
     channel->in_flight_bytes -= attempt.length;
     AdaptDeliveryWindow(*channel, attempt, result && result->receipt.is_admitted && !result->is_redirected);
@@ -421,7 +511,8 @@ void StorageClient::HandleAttemptResult(const Attempt& attempt, Result<AttemptRe
       --pending->request.write.open_attempt_count;
     }
     if (result && result->is_redirected) {
-      if (is_current) HandleRedirect(*pending, result->receipt.is_bottleneck);
+      if (is_current)
+        HandleRedirect(*pending, result->receipt.is_bottleneck || result->receipt.link.reply_wait != 0s);
     } else if (result && result->receipt.is_admitted) {
       HandleSuccess(*pending, attempt, std::move(*result));
     } else if (is_current && result) {

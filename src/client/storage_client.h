@@ -13,6 +13,7 @@
 #include "client/replica_selector.h"
 #include "client/request_pacer.h"
 #include "client/shard_prober.h"
+#include "protocol/link_messages.h"
 #include "scheduler/note_tracker.h"
 
 namespace fairfs {
@@ -129,7 +130,7 @@ class StorageClient {
     TimePoint bottleneck_end_time = TimePoint::min();  // Until then, reads prefer the other replica.
   };
 
-  enum class State : uint8_t { kBackingOff, kQueued, kInFlight };
+  enum class State : uint8_t { kBackingOff, kQueued, kAwaitingCredit, kInFlight };
 
   struct PendingRequest {
     uint64_t id = 0;
@@ -145,12 +146,14 @@ class StorageClient {
     uint32_t attempt_count = 0;
     uint32_t unanswered_count = 0;  // Attempts in flight, abandoned ones included.
     uint32_t redirect_count = 0;    // Includes hedged reads.
+    uint32_t credit_request_count = 0;
     uint32_t timeout_exponent = 0;
     uint32_t failure_count = 0;
     uint32_t corruption_count = 0;
     bool needs_primary = false;
     bool may_redirect = false;
     bool may_divert = false;
+    std::optional<Duration> max_reply_wait;
     std::optional<DiskId> avoided_disk;
     DiskId next_hop;  // The target, or the member that relays to it.
     std::string last_failure;
@@ -164,6 +167,13 @@ class StorageClient {
       return request.kind == RequestKind::kWrite &&
              (request.write.may_have_taken_effect || unanswered_count != 0);
     }
+  };
+
+  struct ServerLinkState {
+    RemoteLink link;
+    // From the last reply to a large read.
+    Duration reply_wait{};
+    TimePoint reply_wait_time;
   };
 
   struct Attempt {
@@ -191,17 +201,26 @@ class StorageClient {
   void EnqueueRequest(PendingRequest& pending);
   // Sends a read to the other replica if only its target is a bottleneck of its job.
   void AvoidBottleneck(PendingRequest& pending, const GroupInfo& group, TimePoint now);
+  // Sends a large read to the other replica if its target's link is much slower, or lets the target refuse
+  // it.
+  void AvoidSlowLink(PendingRequest& pending, const GroupInfo& group, TimePoint now);
+  ServerLinkState& GetLinkState(DiskId disk) { return links_[map_cache_.map().disks[disk.value].server]; }
   // Also routes the queued reads again.
   void RecordBottleneck(Channel& channel);
   // Takes `pending` out of its queue or backoff, or abandons its attempt.
   void WithdrawRequest(PendingRequest& pending);
   void DrainChannel(Channel& channel);
-  void SendAttempt(PendingRequest& pending, Channel* channel);
+  bool NeedsCredit(const PendingRequest& pending);
+  // Sends the write once its primary has granted credit. Meanwhile it counts as in flight on `channel`.
+  void RequestCredit(PendingRequest& pending, Channel& channel);
+  void HandleCreditReply(PendingRequest& pending, Channel& channel, Result<WithPayload<CreditReply>> reply);
+  void SendAttempt(PendingRequest& pending, Channel* channel, uint64_t credit_id = 0);
   void SendRead(const Address& address, const PendingRequest& pending, Attempt attempt);
   void SendWrite(const Address& address, const PendingRequest& pending, Attempt attempt);
   void SendChunkRead(const Address& address, const PendingRequest& pending, Attempt attempt);
   void AdaptWriteTimeout(Duration latency);
   void AdaptDeliveryWindow(Channel& channel, const Attempt& attempt, bool is_delivered);
+  void RecordLinkNotice(const Attempt& attempt, const LinkNotice& notice);
   void HandleAttemptResult(const Attempt& attempt, Result<AttemptReply> result);
   void HandleDeferral(PendingRequest& pending, Channel& channel, Duration retry_delay);
   void HandleRedirect(PendingRequest& pending, bool is_bottleneck);
@@ -246,6 +265,7 @@ class StorageClient {
   // See WriteRequest::send_time. The leader's clock spares the first write to a disk a refusal.
   RemoteClock leader_clock_;
   absl::flat_hash_map<DiskId, RemoteClock> shard_clocks_;
+  absl::flat_hash_map<ServerId, ServerLinkState> links_;
   uint64_t write_bytes_in_flight_ = 0;
   uint32_t write_timeout_exponent_ = 0;
   TimePoint slow_write_time_;  // When an attempt last took a quarter of the timeout, or that was lowered.

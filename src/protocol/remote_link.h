@@ -24,15 +24,17 @@ class RemoteLink {
     }
   }
 
-  bool NeedsCredit(TimePoint now) const { return needs_credit_ && now < notice_time_ + kLifetime; }
+  // Also without a recent notice, because thousands of senders may begin at the same moment.
+  bool NeedsCredit(TimePoint now) const { return needs_credit_ || now >= notice_time_ + kNoticeLifetime; }
   // Returns the value for RequestTag::send_time.
   TimePoint EstimateTime(TimePoint now) const {
-    return now < offset_time_ + kLifetime ? now + clock_offset_ : TimePoint();
+    return now < offset_time_ + kOffsetLifetime ? now + clock_offset_ : TimePoint();
   }
 
  private:
   static constexpr Duration kOffsetRenewalAge = 1s;
-  static constexpr Duration kLifetime = 10s;  // Clocks drift by about a millisecond in this time.
+  static constexpr Duration kNoticeLifetime = 2s;
+  static constexpr Duration kOffsetLifetime = 10s;  // Clocks drift by about a millisecond in this time.
 
   TimePoint notice_time_ = TimePoint::min();
   TimePoint offset_time_ = TimePoint::min();

@@ -18,6 +18,7 @@ constexpr Duration kCallTimeout = 300ms;
 constexpr Duration kSiblingTimeout = 1s;
 // Beyond this count, a reply keeps the jobs with the most service.
 constexpr size_t kMaxJobCount = 16384;
+constexpr double kReservedLinkWeight = 1e9;  // A job below its reservation goes first.
 
 bool IsValidUsage(const UsageList& usage) {
   const auto is_valid_rate = [](float rate) { return rate >= 0 && rate < 1e18F; };
@@ -122,12 +123,15 @@ void CounterExchange::UpdateTopology() {
   // Shards that are down keep their index, so that a failure does not change the other shards' subtrees.
   std::vector<Address> shards;
   std::set<std::string_view> known_addresses;
+  std::set<ServerId> servers;
   for (Pool& pool : pools_) pool.disk_count = 0;
   for (const DiskInfo& disk : map_.disks) {
     if (disk.mode == DiskMode::kRemoved) continue;
     ++GetPool(disk.pool).disk_count;
     if (known_addresses.insert(disk.address).second) shards.push_back(disk.address);
+    servers.insert(disk.server);
   }
+  server_count_ = std::max<uint32_t>(servers.size(), 1);
   const size_t own_index = std::ranges::find(shards, address_) - shards.begin();
   if (shards == shards_ && !levels_.empty()) return;
   shards_ = std::move(shards);
@@ -251,6 +255,18 @@ void CounterExchange::PublishUsage() {
     }
     if (own_pool < usage.size()) queue->SetClusterUsage(usage[own_pool], pools_[own_pool].disk_count);
   }
+}
+
+LinkShare CounterExchange::GetLinkShare(JobId job, PoolId pool) const {
+  const JobShare settings =
+      pool.value < pools_.size() ? pools_[pool.value].weights.GetShare(job) : JobShare();
+  LinkShare share{.job = job, .weight = settings.weight, .server_count = server_count_};
+  for (const Pool& each_pool : pools_) {
+    if (const JobUsage* usage = FindUsage(each_pool.average_usage, job))
+      share.cluster_bytes_per_s += usage->bytes_per_s;
+  }
+  if (share.cluster_bytes_per_s < settings.reservation_bytes_per_s) share.weight = kReservedLinkWeight;
+  return share;
 }
 
 std::vector<JobStatistics> CounterExchange::GetJobStatistics() const {

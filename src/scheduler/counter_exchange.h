@@ -7,6 +7,7 @@
 #include "protocol/cluster_map.h"
 #include "protocol/statistics_messages.h"
 #include "rpc/typed_rpc.h"
+#include "scheduler/credit_queue.h"
 #include "scheduler/fair_queue.h"
 
 namespace fairfs {
@@ -43,6 +44,8 @@ class CounterExchange {
   void SetJobTable(const JobTable& table);
   // Returns an entry for each job in each pool.
   std::vector<JobStatistics> GetJobStatistics() const;
+  // `pool` decides the job's part of its account's weight.
+  LinkShare GetLinkShare(JobId job, PoolId pool) const;
 
  private:
   // A sibling subtree: the shards with indexes in [begin, end).
@@ -94,6 +97,7 @@ class CounterExchange {
   std::deque<Pool> pools_;  // By id.
   std::optional<uint64_t> map_version_;
   std::vector<Address> shards_;
+  uint32_t server_count_ = 1;
   uint64_t topology_version_ = 0;
   std::vector<std::vector<Sibling>> levels_;
   PoolUsageLists local_usage_;

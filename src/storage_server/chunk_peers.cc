@@ -1,5 +1,7 @@
 #include "storage_server/chunk_peers.h"
 
+#include "protocol/link_messages.h"
+
 namespace fairfs {
 namespace {
 
@@ -65,6 +67,7 @@ Coroutine ChunkPeers::ReadPiece(DiskId holder, ChunkId chunk, FileId file, ByteR
     auto reply = co_await AwaitCallback<WithPayload<ReadChunkReply>>(
         [&](auto resume) { Send(request, std::move(resume)); });
     if (!reply) co_return done(ForwardError(reply));
+    ReturnCredit(disk_.transport, disk_.map.disks[holder.value].address, reply->body.receipt.link.credit_id);
     if (reply->body.receipt.is_admitted) {
       PartialPiece piece{{chunk.member_index, std::move(reply->payload), std::move(reply->body.checksums)}};
       for (const ByteRange damaged : reply->body.damaged_ranges) {

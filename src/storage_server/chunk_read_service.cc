@@ -86,6 +86,8 @@ void ChunkReadService::ReadChunk(const ReadChunkRequest& request, ReplyCallback<
   }
   const RequestTag& tag = request.tag;
   const uint64_t size = std::min<uint64_t>(request.length, kMaxPieceLength);
+  if (const auto deferral = admitter_.link().DeferRead(tag, size))
+    return done(WithPayload<ReadChunkReply>{{*deferral}});
   // A run stalls if the reads of its data, which need no more disk time, are deferred.
   const bool is_fetched = disk.engine()->chunk_read_ahead().IsFetched(
       tag.job, store::GetChunkObject(request.chunk), store::kChunkDataOffset + request.offset);
@@ -93,14 +95,15 @@ void ChunkReadService::ReadChunk(const ReadChunkRequest& request, ReplyCallback<
     if (const auto deferral = disk.admission().Admit(tag, /*is_write=*/false, size))
       return done(WithPayload<ReadChunkReply>{{*deferral}});
   }
-  ReplyCallback<ReadChunkRequest> finish =
-      [this, &disk, id = request.chunk, file = request.file, tag, size, start_time = executor_.GetTime(),
-       done = std::move(done)](Result<WithPayload<ReadChunkReply>> reply) mutable {
-        if (!reply) disk.HandleChunkError(id, reply.error());
-        admitter_.FinishRequest(disk, tag, file, /*is_write=*/false, size, start_time,
-                                reply ? &reply->body.receipt : nullptr);
-        done(std::move(reply));
-      };
+  ReplyCallback<ReadChunkRequest> finish = [this, &disk, id = request.chunk, file = request.file, tag, size,
+                                            start_time = executor_.GetTime(),
+                                            done = admitter_.link().PaceReply(disk, tag, std::move(done))](
+                                               Result<WithPayload<ReadChunkReply>> reply) mutable {
+    if (!reply) disk.HandleChunkError(id, reply.error());
+    admitter_.FinishRequest(disk, tag, file, /*is_write=*/false, size, start_time,
+                            reply ? &reply->body.receipt : nullptr);
+    done(std::move(reply));
+  };
   if (request.accepts_damage) finish = AddSalvageOnDamage(disk, request, std::move(finish));
   GetChunks(disk).PlanChunkRead(
       request.chunk, request.offset, request.length,

@@ -10,8 +10,9 @@ constexpr Duration kWindowTimeout = 10s;
 
 }  // namespace
 
-RequestAdmitter::RequestAdmitter(Executor& executor, RequestRecorder& recorder, bool paces_writes)
-    : executor_(executor), recorder_(recorder) {
+RequestAdmitter::RequestAdmitter(Executor& executor, RequestRecorder& recorder, LinkScheduler& link,
+                                 bool paces_writes)
+    : executor_(executor), recorder_(recorder), link_(link) {
   if (paces_writes) pacer_.emplace(executor_);
   executor_.SchedulePeriodically(kWindowTimeout, [this] {
     absl::erase_if(windows_, [now = executor_.GetTime()](const auto& entry) {
@@ -41,13 +42,15 @@ void RequestAdmitter::FinishRequest(ServedDisk& disk, const RequestTag& tag, Fil
 
 ReplyCallback<ReadRequest> RequestAdmitter::BeginRead(ServedDisk& disk, const RequestTag& tag, FileId file,
                                                       uint64_t size, ReplyCallback<ReadRequest> done) {
-  if (auto deferral = disk.admission().Admit(tag, /*is_write=*/false, size)) {
+  std::optional<ServiceReceipt> deferral = link_.DeferRead(tag, size);
+  if (!deferral) deferral = disk.admission().Admit(tag, /*is_write=*/false, size);
+  if (deferral) {
     deferral->is_bottleneck = disk.queue().IsBottleneck(tag.job);
     done(WithPayload<ReadReply>{{.receipt = *deferral}});
     return nullptr;
   }
   return [this, &disk, tag, file, size, admission_time = executor_.GetTime(),
-          done = std::move(done)](Result<WithPayload<ReadReply>> reply) mutable {
+          done = link_.PaceReply(disk, tag, std::move(done))](Result<WithPayload<ReadReply>> reply) mutable {
     FinishRequest(disk, tag, file, /*is_write=*/false, size, admission_time,
                   reply ? &reply->body.receipt : nullptr);
     done(std::move(reply));
@@ -85,6 +88,8 @@ void RequestAdmitter::AdmitWrite(ServedDisk& disk, GroupReplica& replica, WriteR
   SendRequest(group.disk.transport, group.GetAddress(secondary), question, kQuickWriteTime,
               [this, &disk, replica = replica.shared_from_this(), secondary, request = std::move(request),
                payload = std::move(payload), done = std::move(done)](Result<ServiceReceipt> receipt) mutable {
+                RemoteLink& link = replica->context()->disk.peer_links[secondary];
+                if (receipt) link.RecordNotice(receipt->link, executor_.GetTime());
                 if (!receipt || receipt->is_admitted)
                   return StartWrite(disk, *replica, secondary, std::move(request), std::move(payload),
                                     std::move(done));

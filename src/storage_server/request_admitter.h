@@ -4,6 +4,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "rpc/typed_rpc.h"
+#include "storage_server/link_scheduler.h"
 #include "storage_server/load_meter.h"
 #include "storage_server/request_recorder.h"
 #include "storage_server/served_disk.h"
@@ -28,7 +29,7 @@ struct AdmitCopyRequest {
 class RequestAdmitter {
  public:
   // The arguments must outlive this object.
-  RequestAdmitter(Executor& executor, RequestRecorder& recorder, bool paces_writes);
+  RequestAdmitter(Executor& executor, RequestRecorder& recorder, LinkScheduler& link, bool paces_writes);
 
   // These pass the request to `replica`, or reply that it is deferred.
   void AdmitRead(ServedDisk& disk, GroupReplica& replica, const ReadRequest& request,
@@ -43,6 +44,7 @@ class RequestAdmitter {
   // Must precede the destruction of `disk`.
   void ForgetDisk(const ServedDisk& disk);
 
+  LinkScheduler& link() { return link_; }
   LoadMeter& load_meter() { return load_meter_; }
 
  private:
@@ -63,6 +65,7 @@ class RequestAdmitter {
 
   Executor& executor_;
   RequestRecorder& recorder_;
+  LinkScheduler& link_;
   LoadMeter load_meter_{executor_};
   std::optional<WritePacer> pacer_;
   absl::node_hash_map<std::pair<JobId, DiskId>, CopyWindow> windows_;

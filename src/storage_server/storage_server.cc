@@ -94,19 +94,22 @@ class StorageServer {
         loop.PostFromAnyThread(std::move(done));
       });
     };
-    StorageShard shard(loop, *transport,
-                       {.server = id_,
-                        .failure_domain = server_.GetFailureDomain(),
-                        .address = server_.GetShardAddress(index),
-                        .metadata_addresses = metadata_addresses_,
-                        .disk = disk_options,
-                        .capability_key = identity_.capability_key,
-                        .on_replaced_metadata = std::bind_front(&StorageServer::HandleReplacedMetadata, this),
-                        .migrate_segment = std::bind_front(&ThreadedWorker::MigrateSegment,
-                                                           &migration_worker_, std::ref(loop)),
-                        .paces_writes = config_.migration.is_automatic,
-                        .map_source = index == 0 ? std::nullopt : std::optional(server_.GetShardAddress(0))},
-                       {});
+    StorageShard shard(
+        loop, *transport,
+        {.server = id_,
+         .failure_domain = server_.GetFailureDomain(),
+         .address = server_.GetShardAddress(index),
+         .metadata_addresses = metadata_addresses_,
+         .disk = disk_options,
+         .capability_key = identity_.capability_key,
+         .on_replaced_metadata = std::bind_front(&StorageServer::HandleReplacedMetadata, this),
+         .migrate_segment =
+             std::bind_front(&ThreadedWorker::MigrateSegment, &migration_worker_, std::ref(loop)),
+         .paces_writes = config_.migration.is_automatic,
+         .map_source = index == 0 ? std::nullopt : std::optional(server_.GetShardAddress(0)),
+         .link = link_,
+         .post_from_any_thread = [&loop](Task task) { loop.PostFromAnyThread(std::move(task)); }},
+        {});
     if (const Result<void> started = shard.Start(); !started) {
       main_loop_->PostFromAnyThread([this, error = started.error()] { StopWithError(error); });
       return;
@@ -242,6 +245,7 @@ class StorageServer {
                                     .shard_address = server_.GetShardAddress(0),
                                     .metadata_addresses = metadata_addresses_,
                                     .config = config_.migration}};
+  const std::shared_ptr<ServerLink> link_ = std::make_shared<ServerLink>();
   std::deque<ShardThread> shard_threads_;
   ThreadPool closers_{server_.disks.size()};             // Closing a failed device may block.
   std::map<uint32_t, std::set<uint32_t>> failed_slots_;  // By disk index.

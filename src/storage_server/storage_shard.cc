@@ -40,6 +40,9 @@ MemberTarget GetMemberTarget(const Request& request) {
 AccessRequest GetAccessRequest(const WriteRequest& request) {
   return {request.target.object.file, FileAccess::kWrite, request.tag.job};
 }
+AccessRequest GetAccessRequest(const WriteCreditRequest& request) {
+  return {request.target.object.file, FileAccess::kWrite, request.tag.job};
+}
 AccessRequest GetAccessRequest(const ReadRequest& request) {
   return {request.target.object.file, FileAccess::kRead, request.tag.job};
 }
@@ -186,10 +189,12 @@ std::optional<DiskReport> StorageShard::BuildDiskReport(ServedDisk& disk) {
 std::vector<DiskReport> StorageShard::BuildDiskReports() {
   abandoned_replies_.SendErrors();
   std::vector<DiskReport> reports;
+  const LinkLoad link_load = link_.GetLoad();
   for (const auto& disk : disks_) {
     disk->RetainTombstonesIfIsolated(heartbeats_.GetLeaderSilence().duration);
     std::optional<DiskReport> report = BuildDiskReport(*disk);
     if (!report) continue;
+    report->load.link = link_load;
     failure_reports_.erase(disk->slot());
     reports.push_back(std::move(*report));
   }
@@ -296,42 +301,84 @@ bool StorageShard::IsRecent(const WriteRequest& request) const {
          is_recent(request.leader_send_time, heartbeats_.GetLeaderClockUpperBound());
 }
 
-void StorageShard::RegisterClientHandlers() {
-  RegisterGroupHandler<WriteRequest>([this](ServedDisk& disk, GroupReplica& replica, WriteRequest request,
-                                            Buffer payload, auto done) {
-    if (const Result<void> verified = VerifyBlocks(request.offset, payload.view(), request.checksums);
-        !verified)
-      return done(ForwardError(verified));
-    if (!IsRecent(request))
-      return done(WithPayload<WriteReply>{{.receipt = {.is_admitted = false}, .server_time = ReadClock()}});
-    if (heartbeats_.write_fence().IsFenced({request.id.client, request.target.object.file})) {
-      return done(MakeError(ErrorCode::kUnavailable, "client {} has lost its right to write file {}",
-                            request.id.client, request.target.object.file));
+// The wait for the links precedes every check, so it is no different from a delay in the network.
+void StorageShard::ReceiveWrite(ServedDisk& disk, GroupReplica& replica, WriteRequest request, Buffer payload,
+                                ReplyCallback<WriteRequest> done) {
+  link_.RecordPayload(disk, request.tag, payload.size());
+  request.tag.credit_id = 0;
+  if (const Result<void> verified = VerifyBlocks(request.offset, payload.view(), request.checksums);
+      !verified)
+    return done(ForwardError(verified));
+  if (!link_.MustDelayCopy(replica, payload.size()))
+    return AdmitWrite(disk, replica, std::move(request), std::move(payload), std::move(done));
+  const WriteCreditRequest write{request.target, request.tag, static_cast<uint32_t>(payload.size())};
+  link_.AcquireCopyCredit(
+      disk, replica, write,
+      [this, secondary = replica.context()->GetAddress(replica.context()->info.members.back().disk),
+       request = std::move(request), payload = std::move(payload),
+       done = std::move(done)](std::optional<uint64_t> credit_id) mutable {
+        if (!credit_id) {
+          WriteReply reply{.receipt = link_.BuildDeferral(/*retry_delay=*/{}), .server_time = ReadClock()};
+          reply.receipt.link.needs_credit = true;
+          return done(WithPayload<WriteReply>{reply});
+        }
+        request.tag.credit_id = *credit_id;
+        RouteToReplica(
+            [this](auto&&... arguments) { AdmitWrite(std::forward<decltype(arguments)>(arguments)...); },
+            /*may_refresh=*/false, std::move(request), std::move(payload),
+            [this, secondary, credit_id,
+             done = std::move(done)](Result<WithPayload<WriteReply>> reply) mutable {
+              if (!reply || !reply->body.receipt.is_admitted) ReturnCredit(transport_, secondary, *credit_id);
+              done(std::move(reply));
+            });
+      });
+}
+
+void StorageShard::AdmitWrite(ServedDisk& disk, GroupReplica& replica, WriteRequest request, Buffer payload,
+                              ReplyCallback<WriteRequest> done) {
+  if (!IsRecent(request))
+    return done(WithPayload<WriteReply>{{.receipt = {.is_admitted = false}, .server_time = ReadClock()}});
+  if (heartbeats_.write_fence().IsFenced({request.id.client, request.target.object.file})) {
+    return done(MakeError(ErrorCode::kUnavailable, "client {} has lost its right to write file {}",
+                          request.id.client, request.target.object.file));
+  }
+  std::shared_ptr<void> append;
+  if (request.max_age)
+    append = pending_appends_.Add(request.target.object.file, request.offset + payload.size());
+  done = [this, client = request.id.client, append = std::move(append),
+          has_waited = request.tag.credit_id != 0, write = heartbeats_.write_fence().TrackWrite(),
+          done = std::move(done)](Result<WithPayload<WriteReply>> reply) mutable {
+    if (reply) {
+      reply->body.stamp = heartbeats_.GetWriterStamp(client);
+      reply->body.server_time = ReadClock();
+      reply->body.receipt.link = link_.BuildNotice();
+      reply->body.receipt.link.needs_credit |= has_waited;
     }
-    std::shared_ptr<void> append;
-    if (request.max_age)
-      append = pending_appends_.Add(request.target.object.file, request.offset + payload.size());
-    done = [this, client = request.id.client, append = std::move(append),
-            write = heartbeats_.write_fence().TrackWrite(),
-            done = std::move(done)](Result<WithPayload<WriteReply>> reply) mutable {
-      if (reply) {
-        reply->body.stamp = heartbeats_.GetWriterStamp(client);
-        reply->body.server_time = ReadClock();
-      }
-      done(std::move(reply));
-    };
-    // The writer must learn of a move at once, also if this disk admits nothing.
-    if (replica.IsStale(request.target))
-      return replica.Write(std::move(request), std::move(payload), OmitPayload(std::move(done)));
-    DiskContext& context = replica.context()->disk;
-    context.growth.RecordWrite(context.GetStore(), request, payload.size(), executor_.GetTime());
-    admitter_.AdmitWrite(disk, replica, std::move(request), std::move(payload), std::move(done));
-  });
+    done(std::move(reply));
+  };
+  // The writer must learn of a move at once, also if this disk admits nothing.
+  if (replica.IsStale(request.target))
+    return replica.Write(std::move(request), std::move(payload), OmitPayload(std::move(done)));
+  DiskContext& context = replica.context()->disk;
+  context.growth.RecordWrite(context.GetStore(), request, payload.size(), executor_.GetTime());
+  admitter_.AdmitWrite(disk, replica, std::move(request), std::move(payload), std::move(done));
+}
+
+void StorageShard::RegisterClientHandlers() {
+  RegisterGroupHandler<WriteRequest>(
+      [this](auto&&... arguments) { ReceiveWrite(std::forward<decltype(arguments)>(arguments)...); });
+  RegisterGroupHandler<WriteCreditRequest>(
+      [this](ServedDisk& disk, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
+        link_.GrantWriteCredit(disk, replica, request, OmitPayload(std::move(done)));
+      });
   RegisterGroupHandler<ReadRequest>(
       [this](ServedDisk& disk, GroupReplica& replica, const ReadRequest& request, const Buffer&, auto done) {
         // Otherwise the request could wait for admission at both replicas.
         if (request.may_divert && disk.queue().IsBottleneck(request.tag.job))
           return done(WithPayload<ReadReply>{{.receipt = {.is_bottleneck = true}, .is_redirected = true}});
+        if (const LinkNotice notice = link_.BuildReadNotice(request.tag.job);
+            request.max_reply_wait && notice.reply_wait > *request.max_reply_wait)
+          return done(WithPayload<ReadReply>{{.receipt = {.link = notice}, .is_redirected = true}});
         if (replica.ShouldRedirect(request)) return done(WithPayload<ReadReply>{{.is_redirected = true}});
         if (const Result<void> checked = CheckNotStalled(disk, replica); !checked)
           return done(ForwardError(checked));
@@ -384,13 +431,14 @@ void StorageShard::RegisterClientHandlers() {
 
 void StorageShard::RegisterMemberHandlers() {
   RegisterGroupHandler<ReplicateRequest>(
-      [](ServedDisk&, GroupReplica& replica, auto request, Buffer payload, auto done) {
+      [this](ServedDisk& disk, GroupReplica& replica, auto request, Buffer payload, auto done) {
+        link_.RecordPayload(disk, request.tag, payload.size());
         if (const Result<void> verified = VerifyPayload(request.record.pieces, payload); !verified)
           return done(ForwardError(verified));
         replica.Replicate(std::move(request), std::move(payload),
-                          [done = std::move(done)](const Result<EmptyReply>& stored) mutable {
+                          [this, done = std::move(done)](const Result<EmptyReply>& stored) mutable {
                             if (!stored) return done(ForwardError(stored));
-                            done(WithPayload<ReplicateReply>{});
+                            done(WithPayload<ReplicateReply>{{link_.BuildNotice()}});
                           });
       });
   RegisterGroupHandler<ReplicateEvictionRequest>(
@@ -493,7 +541,16 @@ void StorageShard::RegisterDiskHandlers() {
       [this](const Peer&, const AdmitCopyRequest& request, Callback<ServiceReceipt> done) {
         const Result<ServedDisk*> disk = FindDisk(request.disk);
         if (!disk) return done(ForwardError(disk));
-        done((*disk)->admission().AdmitCopy(request.tag, request.size).value_or(ServiceReceipt{}));
+        ServiceReceipt receipt =
+            (*disk)->admission().AdmitCopy(request.tag, request.size).value_or(ServiceReceipt{});
+        receipt.link = link_.BuildNotice();
+        done(receipt);
+      });
+  dispatcher_.Register<CopyCreditRequest>(
+      [this](const Peer&, const CopyCreditRequest& request, Callback<CreditReply> done) {
+        const Result<ServedDisk*> disk = FindDisk(request.disk);
+        if (!disk) return done(ForwardError(disk));
+        link_.GrantCopyCredit(**disk, request, std::move(done));
       });
   dispatcher_.Register<LeaseRequest>(
       [this](const Peer&, const LeaseRequest& request, Callback<LeaseReply> done) {

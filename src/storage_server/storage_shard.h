@@ -11,6 +11,7 @@
 #include "storage_server/abandoned_replies.h"
 #include "storage_server/chunk_read_service.h"
 #include "storage_server/heartbeat_sender.h"
+#include "storage_server/link_scheduler.h"
 #include "storage_server/migration_service.h"
 #include "storage_server/pending_appends.h"
 #include "storage_server/request_admitter.h"
@@ -31,6 +32,9 @@ struct ShardOptions {
   SegmentMigrator migrate_segment;    // May be null.
   bool paces_writes = false;          // See WritePacer. It needs automatic migration.
   std::optional<Address> map_source;  // See MapFetcher.
+  // All shards of a server have the same. Those on different threads also need `post_from_any_thread`.
+  std::shared_ptr<ServerLink> link = std::make_shared<ServerLink>();
+  std::function<void(Task)> post_from_any_thread;
 };
 
 // Routes requests to the replicas on its disks. Performs I/O only through its arguments.
@@ -65,6 +69,10 @@ class StorageShard final : private HeartbeatSender::Listener {
   ShardStatistics BuildStatistics() const;
   ClockReading ReadClock() const { return {clock_id_, executor_.GetTime()}; }
   bool IsRecent(const WriteRequest& request) const;
+  void ReceiveWrite(ServedDisk& disk, GroupReplica& replica, WriteRequest request, Buffer payload,
+                    ReplyCallback<WriteRequest> done);
+  void AdmitWrite(ServedDisk& disk, GroupReplica& replica, WriteRequest request, Buffer payload,
+                  ReplyCallback<WriteRequest> done);
   void RegisterClientHandlers();
   void RegisterMemberHandlers();
   void RegisterDiskHandlers();
@@ -86,8 +94,10 @@ class StorageShard final : private HeartbeatSender::Listener {
   LeaderClient leader_;
   HeartbeatSender heartbeats_;
   CounterExchange counters_;
+  LinkScheduler link_{executor_, transport_,     dispatcher_,
+                      counters_, *options_.link, options_.post_from_any_thread};
   RequestRecorder recorder_{executor_};
-  RequestAdmitter admitter_{executor_, recorder_, options_.paces_writes};
+  RequestAdmitter admitter_{executor_, recorder_, link_, options_.paces_writes};
   std::vector<std::unique_ptr<ServedDisk>> disks_;
   std::map<uint32_t, SlotStatistics> empty_slots_;
   std::map<uint32_t, DiskReport> failure_reports_;  // The last ones of closed disks, by slot.

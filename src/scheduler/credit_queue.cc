@@ -1,0 +1,184 @@
+#include "scheduler/credit_queue.h"
+
+#include <algorithm>
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kRebaseInterval = 200ms;
+constexpr Duration kIdleJobTimeout = 10s;
+constexpr Duration kMaxGrantInterval = 8s;  // For a backlogged job, whatever its weight.
+constexpr Duration kMinCreditLifetime = 50ms;
+constexpr Duration kMaxSilentCreditLifetime = 1s;
+constexpr Duration kOverdueCreditLifetime = 10s;  // It can still give a measurement.
+constexpr Duration kStallTime = 150ms;
+constexpr Duration kMaxPredictedWait = 30s;
+
+}  // namespace
+
+void CreditQueue::AdvanceTime(TimePoint now) {
+  now_ = std::max(now_, now);
+  ExpireCredits();
+  if (now_ - rebase_time_ >= kRebaseInterval) RebaseTags();
+  if (requests_.empty()) window_.LiftUnusedLimit(now_);
+}
+
+// A peer that is slow or dead must not stop the others. While no credit returns, it may be this link that is
+// slow, so each generation of credit then lasts twice as long as the last.
+void CreditQueue::ExpireCredits() {
+  for (; !granted_ids_.empty(); granted_ids_.pop_front()) {
+    const auto entry = credits_.find(granted_ids_.front());
+    if (entry == credits_.end()) continue;
+    Credit& credit = entry->second;
+    const Duration silence = std::min(credit.grant_time - progress_time_, kMaxSilentCreditLifetime);
+    if (now_ - credit.grant_time < kMinCreditLifetime + std::max(4 * window_.latency(), silence)) break;
+    if (!window_.is_limited() && silence >= kStallTime) window_.Limit(now_, rate_.Get(now_));
+    credit.is_overdue = true;
+    granted_bytes_ -= credit.size;
+    overdue_ids_.push_back(entry->first);
+  }
+  for (; !overdue_ids_.empty(); overdue_ids_.pop_front()) {
+    const auto entry = credits_.find(overdue_ids_.front());
+    if (entry == credits_.end()) continue;
+    if (now_ - entry->second.grant_time < kOverdueCreditLifetime) break;
+    credits_.erase(entry);
+  }
+}
+
+void CreditQueue::RebaseTags() {
+  rebase_time_ = now_;
+  absl::erase_if(jobs_, [&](const auto& entry) {
+    return entry.second.requests.empty() && now_ - entry.second.use_time >= kIdleJobTimeout;
+  });
+  backlogged_jobs_.clear();
+  for (auto& [id, job] : jobs_) {
+    job.tag = now_ - job.grant_time >= kMaxGrantInterval ? 0 : std::max(0.0, job.tag - last_virtual_time_);
+    if (!job.requests.empty()) backlogged_jobs_.emplace(job.tag, id);
+  }
+  last_virtual_time_ = virtual_time_ -= last_virtual_time_;
+}
+
+CreditQueue::Job& CreditQueue::TouchJob(const LinkShare& share) {
+  const auto [entry, is_new] = jobs_.try_emplace(share.job);
+  Job& job = entry->second;
+  if (is_new) job.grant_time = now_;
+  job.share = share;
+  job.use_time = now_;
+  return job;
+}
+
+// As at a disk, a tag advances with the job's service in the whole cluster. The bound is the ratio for an
+// even spread, so that a job does not fall further behind because it gets little here.
+void CreditQueue::Charge(Job& job, uint64_t size) {
+  job.rate.Add(static_cast<double>(size), now_);
+  job.grant_time = now_;
+  if (!NeedsCredit()) return;
+  const double multiplier =
+      std::clamp<double>(job.share.cluster_bytes_per_s / job.rate.Get(now_), 1, job.share.server_count);
+  backlogged_jobs_.erase({job.tag, job.share.job});
+  job.tag += multiplier * static_cast<double>(size) / job.share.weight;
+  if (!job.requests.empty()) backlogged_jobs_.emplace(job.tag, job.share.job);
+}
+
+void CreditQueue::Enqueue(const CreditRequest& request) {
+  Job& job = TouchJob(request.share);
+  if (job.requests.empty()) backlogged_jobs_.emplace(job.tag, request.share.job);
+  job.requests.emplace(request.start_time, request.id);
+  job.waiting_bytes += request.size;
+  waiting_bytes_ += request.size;
+  requests_.emplace(request.id, request);
+}
+
+CreditRequest CreditQueue::RemoveRequest(uint64_t id) {
+  const CreditRequest request = requests_.extract(id).mapped();
+  Job& job = jobs_.at(request.share.job);
+  job.requests.erase({request.start_time, id});
+  if (job.requests.empty()) backlogged_jobs_.erase({job.tag, request.share.job});
+  job.waiting_bytes -= request.size;
+  waiting_bytes_ -= request.size;
+  return request;
+}
+
+std::optional<uint64_t> CreditQueue::GrantNext() {
+  if (backlogged_jobs_.empty()) return std::nullopt;
+  if (!HasRoom()) {
+    window_.RecordShortage(now_);
+    return std::nullopt;
+  }
+  Job& job = jobs_.at(backlogged_jobs_.begin()->second);
+  virtual_time_ = std::max(virtual_time_, job.tag);
+  const CreditRequest request = RemoveRequest(job.requests.begin()->second);
+  Charge(job, request.size);
+  if (request.is_returned) {
+    if (credits_.empty()) progress_time_ = now_;
+    credits_.emplace(request.id, Credit{request.size, now_});
+    granted_ids_.push_back(request.id);
+    granted_bytes_ += request.size;
+  }
+  return request.id;
+}
+
+void CreditQueue::RemoveCredit(uint64_t id) {
+  const Credit credit = credits_.extract(id).mapped();
+  if (!credit.is_overdue) granted_bytes_ -= credit.size;
+}
+
+bool CreditQueue::Return(uint64_t id) {
+  const auto entry = credits_.find(id);
+  if (entry == credits_.end()) return false;
+  progress_time_ = now_;
+  unconfirmed_bytes_ = 0;
+  RecordArrival(entry->second.size, now_ - entry->second.grant_time);
+  RemoveCredit(id);
+  return true;
+}
+
+void CreditQueue::Cancel(uint64_t id) {
+  if (requests_.contains(id)) RemoveRequest(id);
+  if (credits_.contains(id)) RemoveCredit(id);
+}
+
+void CreditQueue::RecordTransfer(const LinkShare& share, uint64_t size, std::optional<Duration> latency) {
+  Charge(TouchJob(share), size);
+  unconfirmed_bytes_ += size;
+  RecordArrival(size, latency);
+}
+
+void CreditQueue::RecordArrival(uint64_t size, std::optional<Duration> latency) {
+  rate_.Add(static_cast<double>(size), now_);
+  if (!latency) return;
+  sample_rate_.Add(1, now_);
+  latency_sum_rate_.Add(ConvertToSeconds(*latency), now_);
+  window_.RecordLatency(now_ - *latency, now_, rate_.Get(now_));
+}
+
+Duration CreditQueue::GetLag(JobId job, TimePoint start_time) const {
+  const auto entry = jobs_.find(job);
+  if (entry == jobs_.end() || entry->second.requests.empty()) return {};
+  return start_time - entry->second.requests.begin()->first;
+}
+
+// It falls to zero after the last payload.
+double CreditQueue::ComputeMeanLatencySeconds() const {
+  return latency_sum_rate_.Get(now_) / std::max(sample_rate_.Get(now_), 0.1);
+}
+
+Duration CreditQueue::PredictWait(JobId job) const {
+  if (!window_.is_limited()) return {};
+  double wait_s = ComputeMeanLatencySeconds();
+  if (granted_bytes_ != 0) wait_s = std::max(wait_s, ConvertToSeconds(now_ - progress_time_));
+  if (const auto entry = jobs_.find(job); entry != jobs_.end())
+    wait_s += static_cast<double>(entry->second.waiting_bytes) / (entry->second.rate.Get(now_) + 1);
+  return ConvertFromSeconds(std::min(wait_s, ConvertToSeconds(kMaxPredictedWait)));
+}
+
+LinkLoad CreditQueue::GetLoad() const {
+  const double bytes_per_s = rate_.Get(now_);
+  const double wait_s = ComputeMeanLatencySeconds() + static_cast<double>(waiting_bytes_) / (bytes_per_s + 1);
+  return {static_cast<float>(bytes_per_s),
+          static_cast<float>(std::min(wait_s, ConvertToSeconds(kMaxPredictedWait))),
+          window_.is_limited() && wait_s >= ConvertToSeconds(LinkWindow::kTargetQueueTime) &&
+              now_ - window_.shortage_time() < kRebaseInterval};
+}
+
+}  // namespace fairfs

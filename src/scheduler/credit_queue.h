@@ -1,0 +1,129 @@
+// Shares one direction of a server's link among jobs. docs/fairness.md describes the algorithm.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <deque>
+#include <optional>
+
+#include "protocol/scheduling_messages.h"
+#include "scheduler/link_window.h"
+#include "scheduler/tuning.h"
+
+namespace fairfs {
+
+// What the tag of a job depends on.
+struct LinkShare {
+  JobId job;
+  double weight = 1;
+  double cluster_bytes_per_s = 0;  // The job's service on all servers.
+  uint32_t server_count = 1;
+};
+
+struct CreditRequest {
+  uint64_t id = 0;  // Unique.
+  LinkShare share;
+  TimePoint start_time;  // Of the operation. A job's oldest request goes first.
+  uint64_t size = 0;
+  // False if nothing will report the end of the transfer. The request then only waits for its turn.
+  bool is_returned = true;
+};
+
+// Grants credit for payloads in the order of the jobs' tags, while the bytes of unreturned credit are below a
+// LinkWindow. Performs no I/O. Not thread-safe.
+class CreditQueue {
+ public:
+  // Whether all large payloads should ask for credit.
+  bool NeedsCredit() const { return window_.is_limited() || !requests_.empty(); }
+  bool HasRoom() const { return granted_bytes_ < window_.GetBytes(rate_.Get(now_)); }
+  // Whether a payload without credit keeps those since the last returned credit within the window.
+  bool MaySkipCredit(uint64_t size) const {
+    return !NeedsCredit() && unconfirmed_bytes_ + size < window_.GetBytes(rate_.Get(now_));
+  }
+
+  // Ends credit that is overdue. Must precede the other calls whenever time has passed.
+  void AdvanceTime(TimePoint now);
+  void Enqueue(const CreditRequest& request);
+  // Returns the id of a request that is granted now.
+  std::optional<uint64_t> GrantNext();
+  // The payload has arrived. Returns false for an unknown `id`.
+  bool Return(uint64_t id);
+  // Withdraws a request, or returns credit that was not used. Ignores an unknown `id`.
+  void Cancel(uint64_t id);
+  // For a payload without credit. `latency` is optional.
+  void RecordTransfer(const LinkShare& share, uint64_t size, std::optional<Duration> latency);
+
+  // Returns how much later than the job's next request one with `start_time` would be granted.
+  Duration GetLag(JobId job, TimePoint start_time) const;
+  // Returns the time until a new payload of `job` would have arrived.
+  Duration PredictWait(JobId job) const;
+  LinkLoad GetLoad() const;
+
+ private:
+  // An exponential average.
+  class Rate {
+   public:
+    double Get(TimePoint now) const { return per_second_ * ComputeDecay(now - time_, kTime); }
+    void Add(double amount, TimePoint now) {
+      per_second_ = Get(now) + amount / ConvertToSeconds(kTime);
+      time_ = now;
+    }
+
+   private:
+    static constexpr Duration kTime = 300ms;
+
+    double per_second_ = 0;
+    TimePoint time_;
+  };
+
+  struct Job {
+    LinkShare share;
+    double tag = 0;
+    absl::btree_set<std::pair<TimePoint, uint64_t>> requests;  // Start time and id.
+    uint64_t waiting_bytes = 0;
+    Rate rate;
+    TimePoint use_time;
+    TimePoint grant_time;
+  };
+
+  struct Credit {
+    uint64_t size = 0;
+    TimePoint grant_time;
+    bool is_overdue = false;  // It no longer occupies the window.
+  };
+
+  Job& TouchJob(const LinkShare& share);
+  void Charge(Job& job, uint64_t size);
+  CreditRequest RemoveRequest(uint64_t id);
+  void RemoveCredit(uint64_t id);
+  void RecordArrival(uint64_t size, std::optional<Duration> latency);
+  void ExpireCredits();
+  void RebaseTags();
+  double ComputeMeanLatencySeconds() const;
+
+  TimePoint now_;
+  LinkWindow window_;
+  absl::node_hash_map<JobId, Job> jobs_;
+  absl::btree_set<std::pair<double, JobId>> backlogged_jobs_;  // By tag.
+  absl::flat_hash_map<uint64_t, CreditRequest> requests_;
+  uint64_t waiting_bytes_ = 0;
+  // Tags are relative to the virtual time at the rebasing before last, which bounds a job's credit.
+  double virtual_time_ = 0;
+  double last_virtual_time_ = 0;
+  TimePoint rebase_time_;
+
+  absl::flat_hash_map<uint64_t, Credit> credits_;
+  std::deque<uint64_t> granted_ids_;  // In order of their grants. Some have been returned.
+  std::deque<uint64_t> overdue_ids_;  // Likewise.
+  uint64_t granted_bytes_ = 0;
+  uint64_t unconfirmed_bytes_ = 0;
+  TimePoint progress_time_;  // When credit was last returned, or granted after a pause.
+  Rate rate_;
+  Rate sample_rate_;
+  Rate latency_sum_rate_;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,94 @@
+#include "scheduler/link_window.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kShortInterval = 20ms;
+constexpr Duration kLongInterval = 100ms;
+constexpr uint64_t kInitialBytes = kMiB;
+constexpr size_t kMinSampleCount = 4;
+constexpr size_t kMaxSampleCount = 1024;
+constexpr Duration kDrainInterval = 1s;
+// A drain leaves a quarter of the queue, so after a long one it is soon repeated.
+constexpr Duration kShortDrainInterval = 250ms;
+constexpr Duration kUnusedLimitTimeout = 5s;
+constexpr double kMaxGrowthFactor = 1.5;
+constexpr double kMinShrinkFactor = 0.5;
+
+}  // namespace
+
+uint64_t LinkWindow::GetBytes(double bytes_per_s) const {
+  if (!is_limited_)
+    return static_cast<uint64_t>(
+        std::max<double>(kInitialBytes, bytes_per_s * ConvertToSeconds(kLongInterval)));
+  return static_cast<uint64_t>(is_draining_ ? bytes_ / 4 : bytes_);
+}
+
+bool LinkWindow::IsIntervalComplete(TimePoint now) const {
+  const Duration elapsed = now - interval_start_time_;
+  if (is_limited_) return elapsed >= (samples_.size() >= kMinSampleCount ? kShortInterval : kLongInterval);
+  return elapsed >= kLongInterval &&
+         (samples_.size() >= kMinSampleCount || std::ranges::min(samples_) >= kLongInterval);
+}
+
+void LinkWindow::RecordLatency(TimePoint start_time, TimePoint now, double bytes_per_s) {
+  // An earlier payload says nothing about the present window.
+  if (is_limited_ && start_time < interval_start_time_) return;
+  if (!is_limited_ && samples_.empty()) interval_start_time_ = now;
+  if (samples_.size() < kMaxSampleCount) samples_.push_back(now - start_time);
+  if (!IsIntervalComplete(now)) return;
+
+  // A queue on this link delays all payloads, and a slow peer only its own.
+  const auto quartile = samples_.begin() + static_cast<ptrdiff_t>(samples_.size() / 4);
+  std::ranges::nth_element(samples_, quartile);
+  latency_ = *quartile;
+  samples_.clear();
+  base_latency_ = std::min(base_latency_, latency_);
+  if (is_limited_) {
+    AdjustWindow(now);
+    interval_start_time_ = now;
+  } else if (latency_ > base_latency_ + 2 * kTargetQueueTime) {
+    Limit(now, bytes_per_s);
+  }
+}
+
+void LinkWindow::AdjustWindow(TimePoint now) {
+  if (std::exchange(is_draining_, false)) {
+    const bool has_changed = std::chrono::abs(latency_ - base_latency_) > kTargetQueueTime;
+    drain_time_ = now + std::max(has_changed ? kShortDrainInterval : kDrainInterval, 16 * latency_);
+    base_latency_ = latency_;
+    return;
+  }
+  const bool is_queue_empty = latency_ < base_latency_ + kTargetQueueTime / 4;
+  const double factor =
+      is_queue_empty
+          ? kMaxGrowthFactor
+          : std::sqrt(ConvertToSeconds(base_latency_ + kTargetQueueTime) / ConvertToSeconds(latency_));
+  if (factor < 1 || shortage_time_ >= interval_start_time_)
+    bytes_ *= std::clamp(factor, kMinShrinkFactor, kMaxGrowthFactor);
+  bytes_ = std::max<double>(bytes_, kMinBytes);
+  // Traffic that needs no credit may cause the delay, and must not get the whole link.
+  is_draining_ =
+      now >= drain_time_ || (bytes_ == kMinBytes && latency_ > 2 * (base_latency_ + kTargetQueueTime));
+}
+
+void LinkWindow::Limit(TimePoint now, double bytes_per_s) {
+  is_limited_ = true;
+  is_draining_ = false;
+  bytes_ = std::max<double>(kMinBytes, bytes_per_s * ConvertToSeconds(base_latency_ + 2 * kTargetQueueTime));
+  samples_.clear();
+  interval_start_time_ = shortage_time_ = now;
+  drain_time_ = now + kShortDrainInterval;
+}
+
+void LinkWindow::LiftUnusedLimit(TimePoint now) {
+  if (!is_limited_ || now - shortage_time_ < kUnusedLimitTimeout) return;
+  is_limited_ = false;
+  samples_.clear();
+}
+
+}  // namespace fairfs

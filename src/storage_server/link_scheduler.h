@@ -1,0 +1,107 @@
+// Makes the large payloads of one shard wait for their turn on its server's link.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <list>
+
+#include "protocol/link_messages.h"
+#include "scheduler/counter_exchange.h"
+#include "storage_server/served_disk.h"
+#include "storage_server/server_link.h"
+
+namespace fairfs {
+
+// While the link has no queue, nothing waits. No reference to a disk or a replica is kept.
+class LinkScheduler {
+ public:
+  // The references must outlive this object. `post_from_any_thread` runs a task on `executor`, and may be
+  // null if all shards of `link` share a thread.
+  LinkScheduler(Executor& executor, Transport& transport, Dispatcher& dispatcher,
+                const CounterExchange& counters, ServerLink& link,
+                std::function<void(Task)> post_from_any_thread);
+  ~LinkScheduler() { link_.RemoveShard(last_id_); }
+
+  void GrantWriteCredit(ServedDisk& disk, GroupReplica& replica, const WriteCreditRequest& request,
+                        Callback<CreditReply> done);
+  void GrantCopyCredit(ServedDisk& disk, const CopyCreditRequest& request, Callback<CreditReply> done);
+  // For each write or copy that arrives.
+  void RecordPayload(ServedDisk& disk, const RequestTag& tag, uint64_t size);
+
+  // Gets the id of the credit, 0 to go ahead without one, or nothing if the write must be deferred.
+  using CreditCallback = absl::AnyInvocable<void(std::optional<uint64_t>)>;
+  // Whether a write must call AcquireCopyCredit before it starts.
+  bool MustDelayCopy(GroupReplica& replica, uint64_t size) const;
+  // Waits for a turn on this link and for the secondary's credit, or until the write would be refused.
+  void AcquireCopyCredit(ServedDisk& disk, GroupReplica& replica, const WriteCreditRequest& write,
+                         CreditCallback done);
+
+  // Returns a deferral if the reply would wait too long for the link.
+  std::optional<ServiceReceipt> DeferRead(const RequestTag& tag, uint64_t size);
+  // Returns a callback that passes a reply to `done` in its turn, or a deferral if that does not come.
+  template <typename Reply>
+  Callback<WithPayload<Reply>> PaceReply(ServedDisk& disk, const RequestTag& tag,
+                                         Callback<WithPayload<Reply>> done);
+
+  LinkNotice BuildNotice() const;
+  LinkNotice BuildReadNotice(JobId job);
+  ServiceReceipt BuildDeferral(Duration retry_delay) const;
+  LinkLoad GetLoad();
+
+ private:
+  using Predicate = std::function<bool()>;
+
+  struct Waiter {
+    std::optional<LinkDirection> direction;  // Of its queue, if it is in one.
+    TimePoint deadline;
+    Predicate is_obsolete;  // May be null.
+    CreditCallback done;    // Gets 0 if it is obsolete, and nothing at the deadline.
+  };
+
+  uint64_t AddWaiter(Waiter waiter);
+  // Returns false if the waiter has already ended.
+  bool EndWaiter(uint64_t id, std::optional<uint64_t> result);
+  void CheckWaiters();
+  void Enqueue(const RequestTag& tag, PoolId pool, uint64_t size, bool is_returned, Waiter waiter);
+  void RequestCopyCredit(const std::weak_ptr<GroupReplica>& replica, const WriteCreditRequest& write,
+                         CreditCallback done);
+  // Returns true if the reply may be sent at once, without credit.
+  bool TrySkipQueue(JobId job, PoolId pool, uint64_t size);
+  void AcquireReplyCredit(const RequestTag& tag, PoolId pool, uint64_t size, CreditCallback done);
+  bool IsCopyBacklogged(JobId job, DiskId secondary) const;
+
+  Executor& executor_;
+  Transport& transport_;
+  const CounterExchange& counters_;
+  ServerLink& link_;
+  uint64_t last_id_;
+  absl::btree_map<uint64_t, Waiter> waiters_;
+  bool is_check_scheduled_ = false;
+  // When each write in AcquireCopyCredit began to wait, by job and secondary.
+  absl::node_hash_map<std::pair<JobId, DiskId>, std::list<TimePoint>> copy_wait_times_;
+  uint64_t waiting_payload_bytes_ = 0;
+  TimePoint next_sample_time_;
+};
+
+template <typename Reply>
+Callback<WithPayload<Reply>> LinkScheduler::PaceReply(ServedDisk& disk, const RequestTag& tag,
+                                                      Callback<WithPayload<Reply>> done) {
+  return [this, tag, pool = disk.queue().pool(),
+          done = std::move(done)](Result<WithPayload<Reply>> reply) mutable {
+    const uint64_t size = reply ? reply->payload.size() : 0;
+    if (size < kMinCreditSize || TrySkipQueue(tag.job, pool, size)) return done(std::move(reply));
+    AcquireReplyCredit(tag, pool, size,
+                       [this, job = tag.job, start_time = executor_.GetTime(), reply = std::move(*reply),
+                        done = std::move(done)](std::optional<uint64_t> credit_id) mutable {
+                         if (!credit_id) reply = {{BuildDeferral(/*retry_delay=*/{})}};
+                         ServiceReceipt& receipt = reply.body.receipt;
+                         receipt.queue_time += executor_.GetTime() - start_time;
+                         receipt.link = BuildReadNotice(job);
+                         receipt.link.credit_id = credit_id.value_or(0);
+                         done(std::move(reply));
+                       });
+  };
+}
+
+}  // namespace fairfs
