@@ -85,6 +85,7 @@ class ModelCluster {
     Server& server = servers_[id.value];
     const std::string host = GetHostName(id);
     server.executor = &host_executors_.emplace_back(executor_, options_.has_late_timers);
+    const auto credit_queues = std::make_shared<ServerLink>();
     const size_t disks_per_shard = server.media.size() / server.shard_count;
     for (uint32_t shard = 0; shard < server.shard_count; ++shard) {
       std::vector<ShardDisk> disks;
@@ -107,6 +108,7 @@ class ModelCluster {
                            .metadata_addresses = {kMetadataAddress},
                            .disk = options_.disk};
       options.paces_writes = options_.migration && options_.migration->is_automatic;
+      options.link = credit_queues;
       if (shard != 0) options.map_source = fmt::format("{}:1", host);
       Transport& transport = *server.transports.emplace_back(network_.CreateTransport(executor_, host));
       if (options_.migration && shard == 0) {
