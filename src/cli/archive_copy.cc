@@ -57,6 +57,26 @@ std::optional<TemporaryName> ParseTemporaryName(std::string_view name) {
   return std::nullopt;
 }
 
+// The value of kArchiveSourceAttribute.
+struct SourceMarker {
+  std::string path;    // Absolute, and without symlinks.
+  std::string origin;  // See LocalNode::DescribeOrigin.
+  std::string name;    // The last component of the argument, which may be a symlink.
+
+  std::string Format() const { return fmt::format("{}{}{}{}{}", path, '\0', origin, '\0', name); }
+  std::string Describe() const { return origin.empty() ? path : fmt::format("{} ({})", path, origin); }
+  bool HasName(const std::string& other_name) const {
+    return name == other_name || GetBaseName(path) == other_name;
+  }
+};
+
+// The marker of release 0.4.0 has only the last component of the path.
+SourceMarker ParseSourceMarker(const std::string& value) {
+  std::vector<std::string> fields = absl::StrSplit(value, '\0');
+  fields.resize(3);
+  return {fields[0], fields[1], fields[2]};
+}
+
 // Whether the error is particular to one entry, so that the others can still be copied.
 bool AffectsOneEntry(ErrorCode code) {
   return ClassifyError(code) == ErrorClass::kPermanent && code != ErrorCode::kNoSpace;
@@ -127,8 +147,11 @@ class ArchiveCopier {
     // A symlink in the argument may lead to another source in a later run.
     const Result<std::string> source_path = Source::FindCanonicalPath(session_, arguments_.source);
     if (!source_path) return ForwardError(source_path);
+    const Result<std::string> origin = source->DescribeOrigin(*source_path);
+    if (!origin) return ForwardError(origin);
+    const SourceMarker marker{*source_path, *origin, source_name};
     if (!target) {
-      const Result<bool> is_created = CreateTopDirectory(open_parent(), name, *source_path);
+      const Result<bool> is_created = CreateTopDirectory(open_parent(), name, marker);
       if (!is_created) return ForwardError(is_created);
       target = Destination::Open(session_, path);
       if (!target) return ForwardError(target);
@@ -137,15 +160,17 @@ class ArchiveCopier {
     if (target->attributes().type != FileType::kDirectory)
       return MakeError(ErrorCode::kNotDirectory, "{} is not a directory", path);
     if (copies_contents) return CopyDirectory(*source, *target, /*is_new=*/false, 0);
-    const Result<std::string> marker = target->GetExtendedAttribute(std::string(kArchiveSourceAttribute));
-    if (!marker && !AffectsOneEntry(marker.error().code)) return ForwardError(marker);
-    if (marker && *marker == *source_path) return CopyDirectory(*source, *target, /*is_new=*/false, 0);
+    const Result<std::string> value = target->GetExtendedAttribute(std::string(kArchiveSourceAttribute));
+    if (!value && !AffectsOneEntry(value.error().code)) return ForwardError(value);
+    if (!value) return CopyInto(*source, target, source_name);
+    const SourceMarker stored = ParseSourceMarker(*value);
+    if (stored.path == marker.path && stored.origin == marker.origin)
+      return CopyDirectory(*source, *target, /*is_new=*/false, 0);
     // This is either another source, or the same one under another path, and a wrong guess overwrites files.
-    if (marker &&
-        (GetBaseName(*marker) == source_name || GetBaseName(*marker) == GetBaseName(*source_path))) {
+    if (stored.HasName(source_name) || stored.HasName(GetBaseName(marker.path))) {
       return MakeError(ErrorCode::kAlreadyExists,
                        "{} is a copy of {}, and not of {}; copy {} to update it, or name another destination",
-                       path, *marker, *source_path, JoinPath(arguments_.source, "."));
+                       path, stored.Describe(), marker.Describe(), JoinPath(arguments_.source, "."));
     }
     return CopyInto(*source, target, source_name);
   }
@@ -153,12 +178,13 @@ class ArchiveCopier {
   // The marker tells later runs, and those of other parts, that this is the copy and not its parent. Returns
   // false if another run has created the directory first.
   Result<bool> CreateTopDirectory(const Result<Destination>& parent, const std::string& name,
-                                  const std::string& source_path) {
+                                  const SourceMarker& marker) {
     if (!parent) return ForwardError(parent);
     const std::string temporary = MakeTemporaryName(name);
     const Result<Destination> directory = parent->CreateEntry(temporary, {});
     if (!directory) return ForwardError(directory);
-    Result<void> created = directory->SetExtendedAttribute(std::string(kArchiveSourceAttribute), source_path);
+    Result<void> created =
+        directory->SetExtendedAttribute(std::string(kArchiveSourceAttribute), marker.Format());
     if (!created && created.error().code == ErrorCode::kUnsupported) {
       created.error().message +=
           fmt::format("; create {} and copy {}", arguments_.destination, JoinPath(arguments_.source, "."));

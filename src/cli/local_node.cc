@@ -11,6 +11,8 @@
 #include "cli/local_io.h"
 #include "cli/tree_node.h"
 #include "client/file_mode.h"
+#include "client/node_id.h"
+#include "fuse/mount_table.h"
 
 namespace fairfs {
 namespace {
@@ -83,6 +85,24 @@ Result<uint64_t> LocalNode::GetGeneration() const {
   return absl::Hash<std::tuple<int64_t, uint32_t, FileType, uint32_t, uint64_t, int64_t>>()(
       {time.tv_sec, time.tv_nsec, attributes_.type, attributes_.uid, attributes_.size,
        attributes_.modification_time.time_since_epoch().count()});
+}
+
+Result<std::string> LocalNode::DescribeOrigin(const std::string& canonical_path) const {
+  // Any other type counts as local, which at worst refuses a rerun from another host.
+  constexpr auto kNetworkTypes = std::to_array<std::string_view>(
+      {"beegfs", "ceph", "cifs", "fuse.ceph-fuse", "fuse.fairfs", "fuse.glusterfs", "gpfs", "lustre", "nfs",
+       "nfs4", "panfs", "pvfs2", "smb3", "wekafs"});
+  const std::optional<MountEntry> mount = FindMountEntry(descriptor());
+  const std::string host = "host " + GetHostName();
+  // In a chroot, the table may lack the mount.
+  if (!mount || !canonical_path.starts_with(mount->mount_point)) return host;
+  // Bind mounts can put different directories of one file system at the same path.
+  const std::string inner_path =
+      std::filesystem::path(
+          fmt::format("{}/{}/", mount->root, canonical_path.substr(mount->mount_point.size())))
+          .lexically_normal();
+  const bool is_shared = std::ranges::count(kNetworkTypes, mount->type) != 0;
+  return fmt::format("{}, directory {}", is_shared ? mount->source : host, inner_path);
 }
 
 Result<LocalNode> LocalNode::Refresh() const {

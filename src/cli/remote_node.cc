@@ -59,6 +59,14 @@ Result<std::string> RemoteNode::FindCanonicalPath(CopySession& session, const st
   return resolved.empty() ? "/" : resolved;
 }
 
+Result<std::string> RemoteNode::DescribeOrigin(const std::string&) const {
+  ClientThread& thread = GetRuntime(session_->client()).SelectThread();
+  const Result<uint64_t> id = thread.Wait<uint64_t>(
+      [&](Callback<uint64_t> done) { thread.core().GetFileSystemId(session_->options(), std::move(done)); });
+  if (!id) return ForwardError(id);
+  return fmt::format("file system {:x}", *id);
+}
+
 Result<std::vector<DirectoryEntry>> RemoteNode::List() const {
   // Without search permission, a listing has no attributes.
   FAIRFS_RETURN_IF_ERROR(Call(StatRequest{.path = {GetId()}, .access_mask = X_OK}));

@@ -35,7 +35,6 @@ class LocalNode {
 
   // Follows symlinks.
   static Result<LocalNode> Open(CopySession& session, const std::string& path);
-  // Returns `path` from the root, without resolving symlinks.
   // Returns the absolute path without symlinks, "." and "..".
   static Result<std::string> FindCanonicalPath(CopySession& session, const std::string& path);
   // Takes `descriptor`, which is negative if a system call has just failed.
@@ -49,6 +48,9 @@ class LocalNode {
   LinkSource GetLinkSource(const std::string& present_path) const { return {present_path, GetIdentity()}; }
   // Distinguishes this inode from earlier ones with the same identity.
   Result<uint64_t> GetGeneration() const;
+  // Distinguishes this node, whose path is `canonical_path`, from those with that path on other hosts or
+  // clusters. The hosts that mount one network file system get the same result.
+  Result<std::string> DescribeOrigin(const std::string& canonical_path) const;
   Result<LocalNode> Refresh() const;
   // Leaves the access time unchanged, if the caller may.
   Result<FileDescriptor> OpenForReading() const;
@@ -98,6 +100,7 @@ class RemoteNode {
   std::pair<uint64_t, uint64_t> GetIdentity() const { return {0, attributes_.inode}; }
   LinkSource GetLinkSource(const std::string&) const { return GetId(); }
   static Result<uint64_t> GetGeneration() { return 0; }  // File ids are never reused.
+  Result<std::string> DescribeOrigin(const std::string& canonical_path) const;
   Result<RemoteNode> Refresh() const { return FindEntry(""); }
 
   Result<std::vector<DirectoryEntry>> List() const;

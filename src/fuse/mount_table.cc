@@ -9,6 +9,7 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <sstream>
@@ -16,11 +17,6 @@
 
 namespace fairfs {
 namespace {
-
-struct MountEntry {
-  std::string root;
-  std::string mount_point;
-};
 
 // The table has a backslash and three octal digits for each whitespace character and backslash.
 std::string UnescapePath(const std::string& text) {
@@ -36,18 +32,29 @@ std::string UnescapePath(const std::string& text) {
   return path;
 }
 
-std::vector<MountEntry> ListFairfsMounts(dev_t device_number) {
-  const std::string expected_device = fmt::format("{}:{}", major(device_number), minor(device_number));
+std::vector<MountEntry> ListMounts() {
   std::vector<MountEntry> entries;
   std::ifstream table(kMountTablePath);
   for (std::string line; std::getline(table, line);) {
-    if (line.find(" - fuse.fairfs ") == std::string::npos) continue;
+    MountEntry& entry = entries.emplace_back();
+    std::istringstream fields(line);
     std::string skipped;
-    std::string device;
-    MountEntry entry;
-    std::istringstream(line) >> skipped >> skipped >> device >> entry.root >> entry.mount_point;
-    if (device == expected_device) entries.push_back({entry.root, UnescapePath(entry.mount_point)});
+    fields >> entry.id >> skipped >> entry.device >> entry.root >> entry.mount_point;
+    while (fields >> skipped && skipped != "-") {
+    }
+    fields >> entry.type >> entry.source;
+    entry.root = UnescapePath(entry.root);
+    entry.mount_point = UnescapePath(entry.mount_point);
   }
+  return entries;
+}
+
+std::vector<MountEntry> ListFairfsMounts(dev_t device_number) {
+  const std::string expected_device = fmt::format("{}:{}", major(device_number), minor(device_number));
+  std::vector<MountEntry> entries = ListMounts();
+  std::erase_if(entries, [&](const MountEntry& entry) {
+    return entry.type != "fuse.fairfs" || entry.device != expected_device;
+  });
   return entries;
 }
 
@@ -81,6 +88,17 @@ FileDescriptor OpenTopmostAncestor(const std::filesystem::path& path, dev_t devi
 }
 
 }  // namespace
+
+std::optional<MountEntry> FindMountEntry(int descriptor) {
+  std::ifstream fields(fmt::format("/proc/self/fdinfo/{}", descriptor));
+  for (std::string label; fields >> label && label != "mnt_id:";) {
+  }
+  uint64_t id = 0;
+  if (!(fields >> id)) return std::nullopt;
+  const std::vector<MountEntry> entries = ListMounts();
+  const auto entry = std::ranges::find(entries, id, &MountEntry::id);
+  return entry == entries.end() ? std::nullopt : std::optional(*entry);
+}
 
 std::optional<dev_t> FindFairfsMount(const std::string& directory) {
   const std::optional<dev_t> device_number = ReadDeviceNumber(AT_FDCWD, directory.c_str());

@@ -14,6 +14,17 @@ namespace fairfs {
 
 inline constexpr const char* kMountTablePath = "/proc/self/mountinfo";
 
+struct MountEntry {
+  uint64_t id = 0;
+  std::string device;  // "MAJOR:MINOR"
+  std::string root;    // The mounted directory's path in its file system.
+  std::string mount_point;
+  std::string type;
+  std::string source;
+};
+
+// Returns the mount, of any type, through which `descriptor` was opened.
+std::optional<MountEntry> FindMountEntry(int descriptor);
 // Returns the device number of the topmost mount at `directory` if that is a fairfs mount point.
 std::optional<dev_t> FindFairfsMount(const std::string& directory);
 // Returns where the root of the file system `device_number` is mounted, even if another mount covers it.

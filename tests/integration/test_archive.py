@@ -234,3 +234,13 @@ def test_other_source_with_the_same_name_is_refused_and_a_rerun_is_not(copier):
     assert describe_tree(copier.copy) == describe_tree(copier.source)
     result = copier.run(source=f"{copier.source.parent}//./tree/")
     assert parse_counts(result.stdout) == {"copied": 0, "updated": 0, "failed": 0}
+
+
+def test_hosts_that_mount_one_network_file_system_update_the_same_copy(cluster, mounts):
+    (mounts[0] / "source").mkdir()
+    for host in ("first", "second"):
+        (mounts[0] / "source/file").write_text(host)
+        arguments = ["put", "-r", "--archive", mounts[0] / "source", f"/{mounts[0].name}/copy"]
+        command = ["unshare", "--uts", "sh", "-c", 'hostname "$0" && exec "$@"', host, BINARY, *arguments]
+        subprocess.run(command, env=cluster.environment, check=True, timeout=60)
+        assert (mounts[0] / "copy/file").read_text() == host
