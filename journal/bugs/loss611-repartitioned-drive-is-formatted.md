@@ -6,4 +6,7 @@
   An undivided disk whose other superblock lacks the magic number is refused if it has a boot signature or is retired.
 - **Test.** `test_repartitioned_flash_drive_is_formatted.py`, also with `--undivided`; the `RefusedUnchanged` cases of `DiskPartitionsTest` and `StoreDamageTest`.
 - **Cost.** One read of 512 KiB when a divided drive is opened. A drive in use that gets a partition table by mistake is now refused until that sector is erased.
-- **Limit.** A drive that was never drained, and keeps a superblock in every partition below a header without a boot signature (such as that of mdadm), still counts as damaged and is reopened.
+- **Missed at first.** A drive that was never drained keeps a superblock in every partition below the header of mdadm or mkswap, which counted as damage (`test_reused_undrained_drive_is_overwritten.py`, also with `--swap`).
+  Now a divided drive is refused for any signature in `disk/foreign_signature.cc`, or for foreign bytes in more than one block. An undivided disk is refused for a signature beside its only superblock.
+  Tests: `ForeignHeaderOnADiskInUseIsRefusedUnchanged` and `RaidHeaderBesideASuperblockIsRefusedUnchanged`. Cost: a flash drive with two corrupt blocks in its first 512 KiB is refused and not repaired.
+- **Limit.** An unknown header of one block cannot be told from one damaged copy, which must be repaired. A program that changes none of the first blocks is not noticed.

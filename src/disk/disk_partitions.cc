@@ -9,7 +9,7 @@
 #include "common/cluster_config.h"
 #include "common/codec.h"
 #include "disk/block_device.h"
-#include "disk/boot_signature.h"
+#include "disk/foreign_signature.h"
 
 namespace fairfs {
 namespace {
@@ -53,30 +53,43 @@ Result<bool> IsBlank(const DiskFile& file) {
   return file.is_tail_blank;
 }
 
-// Returns the first offset before the partitions that holds neither `label` nor zeros. A bad sector is no
-// sign of another program.
-std::optional<uint64_t> FindForeignBytes(const DiskFile& file, const PartitionLabel& label) {
+struct ForeignBlock {
+  uint64_t offset = 0;
+  Buffer data;
+};
+
+// Returns the blocks before the partitions that hold anything but `label` and zeros. A bad sector is no sign
+// of another program.
+std::vector<ForeignBlock> ListForeignBlocks(const DiskFile& file, const PartitionLabel& label) {
   const std::string label_bytes = EncodePartitionLabel(label);
   const Result<Buffer> all_blocks = ReadRange(file, 0, kFirstPartitionOffset);
+  std::vector<ForeignBlock> blocks;
   for (uint64_t offset = 0; offset < kFirstPartitionOffset; offset += kBlockSize) {
     const Result<Buffer> block =
         all_blocks ? all_blocks->Slice(offset, kBlockSize) : ReadRange(file, offset, kBlockSize);
     if (!block) continue;
     const bool has_label = offset < kLabelCopyCount * kBlockSize && block->view().starts_with(label_bytes);
-    const size_t index = block->view().find_first_not_of('\0', has_label ? label_bytes.size() : 0);
-    if (index != std::string_view::npos) return offset + index;
+    if (block->view().find_first_not_of('\0', has_label ? label_bytes.size() : 0) != std::string_view::npos)
+      blocks.push_back({offset, *block});
   }
-  return std::nullopt;
+  return blocks;
 }
 
 // A label can survive a partition table or another program's header, and would let the stores format or
-// overwrite that program's data. Foreign bytes count as damage only beside stores that are all in use.
+// overwrite that program's data. Only one block without a known signature counts as damage, and only beside
+// stores that are all in use.
 Result<void> CheckOwnership(const DiskFile& file, const PartitionLabel& label,
                             const SuperblockPredicate& is_store_in_use) {
-  const std::optional<uint64_t> foreign_offset = FindForeignBytes(file, label);
-  if (!foreign_offset) return {};
-  if (const Result<Buffer> block = ReadRange(file, 0, kBlockSize); block && HasBootSignature(block->view()))
-    return MakeError(ErrorCode::kInvalidArgument, "disk {} has a DOS or GPT partition table", file.path);
+  const std::vector<ForeignBlock> blocks = ListForeignBlocks(file, label);
+  if (blocks.empty()) return {};
+  for (const ForeignBlock& block : blocks) {
+    if (const auto header = FindForeignSignature(block.data.view(), block.offset))
+      return MakeError(ErrorCode::kInvalidArgument, "disk {} has {}", file.path, *header);
+  }
+  if (blocks.size() > 1) {
+    return MakeError(ErrorCode::kInvalidArgument, "disk {} has foreign data in {} blocks from offset {} on",
+                     file.path, blocks.size(), blocks.front().offset);
+  }
   const auto has_store_in_use = [&](uint64_t offset) {
     const Result<Buffer> block = ReadRange(file, offset, kBlockSize);
     return block && is_store_in_use(block->view(), label.partition_size);
@@ -86,7 +99,7 @@ Result<void> CheckOwnership(const DiskFile& file, const PartitionLabel& label,
     if (has_store_in_use(begin) || has_store_in_use(begin + kBlockSize)) continue;
     return MakeError(ErrorCode::kInvalidArgument,
                      "disk {} has foreign data at offset {}, and partition {} has no store that is in use",
-                     file.path, *foreign_offset, index);
+                     file.path, blocks.front().offset, index);
   }
   return {};
 }

@@ -111,6 +111,20 @@ TEST_P(DiskPartitionsTest, ForeignHeaderOnAnUnusedDiskIsRefusedUnchanged) {
   EXPECT_TRUE(ReadBytes(0, kMiB) == header);
 }
 
+TEST_P(DiskPartitionsTest, ForeignHeaderOnADiskInUseIsRefusedUnchanged) {
+  ASSERT_OK(OpenDisk(2));
+  const std::string header = ReadBytes(0, kMiB);
+  const std::vector<std::pair<uint64_t, std::string>> foreign_headers = {
+      {kBlockSize, "\xfc\x4e\x2b\xa9"}, {4086, "SWAPSPACE2"}, {16 * kKiB, std::string(2 * kBlockSize, 'x')}};
+  for (const auto& [offset, bytes] : foreign_headers) {
+    WriteBytes(offset, bytes);
+    const std::string expected = ReadBytes(0, kMiB);
+    EXPECT_ERROR(OpenDisk(2), ErrorCode::kInvalidArgument);
+    EXPECT_TRUE(ReadBytes(0, kMiB) == expected);
+    WriteBytes(0, header);
+  }
+}
+
 TEST_P(DiskPartitionsTest, ShrunkenDiskIsRefused) {
   ASSERT_OK(OpenDisk(2));
   std::filesystem::resize_file(path_, kDiskSize - 2 * kMiB);

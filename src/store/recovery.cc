@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "common/codec.h"
-#include "disk/boot_signature.h"
+#include "disk/foreign_signature.h"
 #include "store/blob_reader.h"
 #include "store/direct_scheduler.h"
 #include "store/log_reader.h"
@@ -105,8 +105,10 @@ class Recovery {
       // One copy can survive a partition table or another program's header, which no torn write resembles.
       const bool is_other_foreign = blocks[1 - newest] && !copies[1 - newest] &&
                                     copies[1 - newest].error().code == ErrorCode::kNotFound;
-      if (is_other_foreign && blocks[0] && HasBootSignature(blocks[0]->view()))
-        return Finish(MakeError(ErrorCode::kInvalidArgument, "the disk has a DOS or GPT partition table"));
+      for (uint32_t index = 0; is_other_foreign && index < kSuperblockCount; ++index) {
+        if (const auto header = FindForeignSignature(blocks.at(index)->view(), index * kBlockSize))
+          return Finish(MakeError(ErrorCode::kInvalidArgument, "the disk has {}", *header));
+      }
       if (is_other_foreign && copies[newest]->is_retired) {
         return Finish(
             MakeError(ErrorCode::kInvalidArgument,

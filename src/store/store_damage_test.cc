@@ -369,6 +369,14 @@ TEST_F(StoreDamageTest, PartitionTableBesideASuperblockIsRefusedUnchanged) {
   EXPECT_EQ(device->counters().write_count, 0);
 }
 
+TEST_F(StoreDamageTest, RaidHeaderBesideASuperblockIsRefusedUnchanged) {
+  WritePieces(2);
+  Close();
+  WriteDurably(kBlockSize, Buffer::CopyFrom("\xfc\x4e\x2b\xa9" + std::string(kBlockSize - 4, '\0')));
+  EXPECT_ERROR(Open(), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(device->counters().write_count, 0);
+}
+
 TEST_F(StoreDamageTest, ForeignHeaderOnARetiredDiskIsRefusedUnchanged) {
   WritePieces(2);
   Close();
