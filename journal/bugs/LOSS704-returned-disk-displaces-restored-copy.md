@@ -7,10 +7,10 @@ its groups and members back. After the loss of one other server, a file gave `EI
 
 **Cause.** A backfill compares versions, and the audit of a member compares listings. Neither reads data, so the restored copy was deleted on the evidence of an index.
 
-**Fix.** A copy is read before it displaces another, whatever made the disk leave, so no record of the failure has to survive a restart.
+**Fix.** A copy is read before it displaces another.
 
 - Replicas: a member that had objects at the start of its epoch reads and repairs them before it reports its backfill, if the group has two full copies
-  without it. That also covers drains and rebalancing to a disk with an old copy. Beside an unfinished replacement it does so if the disk was reopened after a failure.
+  without it. That also covers drains and rebalancing to a disk with an old copy. Beside an unfinished replacement it does so if the disk has failed.
 - Chunks: an incomplete member reads each of its old chunks that a previous disk has too. A damaged one keeps the member incomplete until it is rebuilt.
 
 **Tests.** `RepairTest.DamagedCopyOfAReturnedDiskDoesNotDisplaceTheRestoredOne` (a data block and an index page),
@@ -19,5 +19,9 @@ its groups and members back. After the loss of one other server, a file gave `EI
 **Cost.** A disk that returns after its repair reads all that it takes back, as the repair job. The data has full redundancy meanwhile. A move whose epoch changes halfway
 reads its new copy once more.
 
-**Not verified.** A disk that returns by a restart while its group has one full copy is synced without a read, and the partial replacement is dropped. Reading first would keep the group on one copy for
+**Missed at first.** Only the server's process remembered the failure, so a disk that returned by a restart during its repair was synced without a read
+(`test_restarted_failed_disk_displaces_partial_copy.py`). The leader now records a reported failure in `DiskInfo::has_failed`, until the disk is up and each group that it left has two full copies
+(`FailureIsKeptAcrossARestartUntilTheGroupHasTwoCopies`). Those groups count one full copy until the read or the replacement ends.
+
+**Not verified.** A disk that has reported no failure, or that displaces no replacement, is synced without a read. Reading first would keep its groups on one copy for
 hours after each reboot. The scrub finds such damage, as on a disk that never left.

@@ -9,6 +9,7 @@
 #include "protocol/pools.h"
 #include "replication/attachment.h"
 #include "replication/disk_succession.h"
+#include "replication/group_recovery.h"
 
 namespace fairfs {
 namespace {
@@ -118,6 +119,19 @@ class DiskPlanner {
     });
   }
 
+  // A restart of the disk's server forgets a failure, so the map keeps it for
+  // GroupReplica::WouldDisplaceCopy.
+  void UpdateFailureFlag(DiskInfo& disk) {
+    const DiskReport* report = draft_.monitor.FindReport(disk);
+    const auto is_awaiting_copy = [&](const GroupInfo& group) {
+      return !group.past_memberships.empty() && std::ranges::count(ListHolders(group), disk.id) != 0;
+    };
+    const bool has_failed =
+        (report != nullptr && !report->failure.empty()) ||
+        (disk.has_failed && (!disk.is_up || std::ranges::any_of(draft_.map.groups, is_awaiting_copy)));
+    if (std::exchange(disk.has_failed, has_failed) != has_failed) draft_.changed_disks.insert(disk.id);
+  }
+
   void UpdateDisk(DiskInfo& disk) {
     if (const bool is_up = draft_.monitor.IsUp(disk); is_up != disk.is_up) {
       spdlog::info("disk {} (server {}, slot {}) is {}", disk.id, disk.server, disk.slot,
@@ -127,6 +141,7 @@ class DiskPlanner {
       draft_.RecordReport(disk);
       if (is_up) RecordOldCopies(disk);
     }
+    UpdateFailureFlag(disk);
     if (disk.is_replaced && disk.is_up) {
       disk.is_replaced = false;
       disk.mode = DiskMode::kActive;

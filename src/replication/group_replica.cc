@@ -628,8 +628,9 @@ void GroupReplica::RunBackfillPass() {
 bool GroupReplica::WouldDisplaceCopy() const {
   // Beside an unfinished replacement the group has one full copy, so only a disk that has failed delays the
   // second.
-  return group_->info.CountSyncedMembers() > 1 ||
-         (group_->disk.is_reopened && group_->info.members.size() > 2);
+  const DiskContext& disk = group_->disk;
+  const bool has_failed = disk.is_reopened || disk.map.disks[disk.disk.value].has_failed;
+  return group_->info.CountSyncedMembers() > 1 || (has_failed && group_->info.members.size() > 2);
 }
 
 // A backfill compares only versions, so it does not find blocks that have become unreadable.

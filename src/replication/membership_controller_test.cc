@@ -85,6 +85,22 @@ class MembershipControllerTest : public testing::Test {
   std::set<uint32_t> silent_servers_;
 };
 
+TEST_F(MembershipControllerTest, FailureIsKeptAcrossARestartUntilTheGroupHasTwoCopies) {
+  StoreGroups({0, 1}, kMiB);
+  reports_[1].failure = "I/O error";
+  RunFor(20s);
+  reports_[1].failure.clear();
+  Restart(1);
+  RunFor(2s);
+  ASSERT_EQ(DescribeMembers(), "0 2? 1?");
+  EXPECT_TRUE(map_.disks[1].has_failed);
+  FinishBackfill(1);
+  EXPECT_FALSE(map_.disks[1].has_failed);
+  silent_servers_.insert(1);
+  RunFor(20s);
+  EXPECT_FALSE(map_.disks[1].has_failed);
+}
+
 TEST_F(MembershipControllerTest, ReplacesSilentPrimaryWithinTwoSeconds) {
   silent_servers_ = {0};
   RunFor(1s);
