@@ -120,11 +120,14 @@ void OpenHandle(const KernelRequest& request, OpenRequest open, int flags, const
     on_success(self, handle);
   };
   // If another client has made a symlink or special file of that name, the kernel must repeat its lookup.
+  // So it must for any file if only the kernel knows the caller's groups.
   auto handle_reply = [request, is_create = open.create, name = open.path,
+                       has_unknown_groups = open.context.credentials.has_unknown_groups,
                        resume = request.MakeContinuation<std::shared_ptr<FileHandle>>(std::move(finish))](
                           Result<std::shared_ptr<FileHandle>> file) mutable {
     if (!file && is_create &&
-        (file.error().code == ErrorCode::kSymlinkLoop || file.error().code == ErrorCode::kInvalidArgument) &&
+        (file.error().code == ErrorCode::kSymlinkLoop || file.error().code == ErrorCode::kInvalidArgument ||
+         (has_unknown_groups && file.error().code == ErrorCode::kPermissionDenied)) &&
         request.walk().BeginCreateRetry(name)) {
       fuse_reply_err(request.get(), ESTALE);
       return;

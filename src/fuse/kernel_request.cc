@@ -1,5 +1,7 @@
 #include "fuse/kernel_request.h"
 
+#include "fuse/caller_credentials.h"
+
 #include "client/file_mode.h"
 
 namespace fairfs {
@@ -66,10 +68,8 @@ void KernelRequest::ReplyError(int error_number) const {
 
 RequestContext KernelRequest::BuildContext() const {
   const fuse_ctx& caller = *fuse_req_ctx(request_);
-  RequestContext context{{caller.uid, caller.gid}, mount_.inspector.GetRecentJob(caller.pid)};
-  if (caller.uid != 0) context.credentials.groups = ReadProcessStatus(caller.pid).groups;
-  context.credentials.groups.resize(std::min(context.credentials.groups.size(), kMaxSupplementaryGroupCount));
-  return context;
+  return {ReadCallerCredentials(caller.pid, caller.uid, caller.gid),
+          mount_.inspector.GetRecentJob(caller.pid)};
 }
 
 fuse_entry_param BuildEntry(NodeId node, const FileAttributes& attributes) {

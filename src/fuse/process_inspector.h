@@ -18,6 +18,8 @@ namespace fairfs {
 struct ProcessStatus {
   uint32_t process_id = 0;  // The thread group; 0 if the thread is gone or in another pid namespace.
   std::vector<uint32_t> groups;
+  uint32_t file_system_uid = 0;
+  uint64_t effective_capabilities = 0;
   bool is_being_killed = false;
   bool is_exiting = false;  // It has released its memory, or is gone.
 };

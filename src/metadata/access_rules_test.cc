@@ -1,5 +1,6 @@
 // What a client that does not follow the library's rules can reach.
 #include <gtest/gtest-spi.h>
+#include <linux/capability.h>
 #include <sys/stat.h>
 
 #include "metadata/test_cluster.h"
@@ -17,6 +18,55 @@ class AccessRulesTest : public testing::Test {
   TestClient root{cluster};
   TestClient alice{cluster, 1001, /*has_cluster_key=*/false, /*groups=*/{2000}};
 };
+
+TEST_F(AccessRulesTest, CapabilitiesApplyOnlyToMappedInodes) {
+  const FileId file{root.MakeFile("file")->inode};
+  ASSERT_OK(root.Call(SetAttributesRequest{.path = {file}, .mode = 0600, .uid = 5000, .gid = 6000}));
+  TestClient mount{cluster, 1001};
+  ProcessCapabilities& capabilities = mount.context.credentials.capabilities;
+  const OpenRequest read{.path = {file}};
+  const OpenRequest write{.path = {file}, .is_writable = true};
+  capabilities = {1U << CAP_DAC_READ_SEARCH, {{5000, 2}}, {{5999, 1}}};
+  EXPECT_ERROR(mount.Call(read), ErrorCode::kPermissionDenied);
+  capabilities.mapped_gids.push_back({6000, 1});
+  EXPECT_OK(mount.Call(read));
+  EXPECT_ERROR(mount.Call(write), ErrorCode::kPermissionDenied);
+  capabilities.mask = 1U << CAP_DAC_OVERRIDE;
+  EXPECT_OK(mount.Call(write));
+  EXPECT_ERROR(mount.Call(SetAttributesRequest{.path = {file}, .mode = 0400}), ErrorCode::kNotPermitted);
+  capabilities.mask = 1U << CAP_FOWNER | 1U << CAP_FSETID;
+  EXPECT_EQ(ChangeMode(mount, "file", 02600), 02600);
+  EXPECT_ERROR(mount.Call(SetAttributesRequest{.path = {file}, .uid = 5001}), ErrorCode::kNotPermitted);
+  capabilities.mask = 1U << CAP_CHOWN;
+  EXPECT_ERROR(mount.Call(SetAttributesRequest{.path = {file}, .uid = 5002}), ErrorCode::kNotPermitted);
+  EXPECT_OK(mount.Call(SetAttributesRequest{.path = {file}, .uid = 5001}));
+}
+
+TEST_F(AccessRulesTest, UserWithoutAKeyGainsNothingByClaimingCapabilitiesOrUnknownGroups) {
+  const FileId file{root.MakeFile("file")->inode};
+  ASSERT_OK(root.Call(SetAttributesRequest{.path = {file}, .mode = 0660, .uid = 5000, .gid = 6000}));
+  const FileId own_file{alice.MakeFile("own")->inode};
+  ChangeMode(alice, "own", 0400);
+  alice.context.credentials.capabilities = {UINT64_MAX, {{0, UINT32_MAX}}, {{0, UINT32_MAX}}};
+  alice.context.credentials.has_unknown_groups = true;
+  EXPECT_ERROR(alice.Call(OpenRequest{.path = {file}}), ErrorCode::kPermissionDenied);
+  EXPECT_ERROR(alice.Call(SetAttributesRequest{.path = {file}, .mode = 0666}), ErrorCode::kNotPermitted);
+  EXPECT_ERROR(alice.Call(SetAttributesRequest{.path = {own_file}, .gid = 6000}), ErrorCode::kNotPermitted);
+  EXPECT_OK(alice.Call(OpenRequest{.path = {own_file}, .is_writable = true}));
+}
+
+TEST_F(AccessRulesTest, UnknownGroupsGrantOnlyWhatTheKernelHasChecked) {
+  const FileId file{root.MakeFile("file")->inode};
+  ASSERT_OK(root.Call(SetAttributesRequest{.path = {file}, .mode = 0640, .uid = 5000, .gid = 6000}));
+  TestClient mount{cluster, 1001};
+  mount.context.credentials.has_unknown_groups = true;
+  EXPECT_OK(mount.Call(OpenRequest{.path = {file}}));
+  EXPECT_ERROR(mount.Call(OpenRequest{.path = {file}, .is_writable = true}), ErrorCode::kPermissionDenied);
+  const OpenRequest create{.path = {.path = "file"}, .create = true};
+  EXPECT_ERROR(mount.Call(create), ErrorCode::kPermissionDenied);
+  ChangeMode(root, "file", 0644);
+  EXPECT_OK(mount.Call(create));
+}
 
 TEST_F(AccessRulesTest, OwnedDirectoryDoesNotOpenThePrivateTreeAboveIt) {
   ASSERT_OK(root.MakeDirectory("project"));

@@ -40,6 +40,25 @@ std::optional<bool> CheckGroupClass(const Credentials& credentials, const Inode&
   return is_granted;
 }
 
+bool IsGrantedByCapability(const Credentials& credentials, const Inode& inode, uint32_t mask) {
+  const FileAttributes& attributes = inode.attributes;
+  if (credentials.uid == 0 || HasCapability(credentials, CAP_DAC_OVERRIDE, attributes)) {
+    return (mask & X_OK) == 0 || inode.IsDirectory() ||
+           (attributes.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
+  }
+  return (inode.IsDirectory() ? (mask & W_OK) == 0 : mask == R_OK) &&
+         HasCapability(credentials, CAP_DAC_READ_SEARCH, attributes);
+}
+
+// Returns whether membership in some group would grant `mask`.
+bool IsGrantedToAnyGroup(const Credentials& credentials, const Inode& inode, uint32_t mask) {
+  Credentials member{credentials.uid, credentials.gid, {inode.attributes.gid}};
+  for (const AclEntry& entry : inode.access_acl) {
+    if (entry.tag == ACL_GROUP) member.groups.push_back(entry.id);
+  }
+  return IsAccessGranted(member, inode, mask);
+}
+
 }  // namespace
 
 Result<Acl> ParseAcl(std::string_view value) {
@@ -85,7 +104,25 @@ bool IsGroupMember(const Credentials& credentials, uint32_t gid) {
   return credentials.gid == gid || std::ranges::find(credentials.groups, gid) != credentials.groups.end();
 }
 
+bool IsMapped(const std::vector<IdRange>& ranges, uint32_t id) {
+  return std::ranges::any_of(
+      ranges, [&](const IdRange& range) { return id >= range.first && id - range.first < range.count; });
+}
+
+bool HasCapability(const Credentials& credentials, int capability) {
+  return (credentials.capabilities.mask >> capability & 1) != 0;
+}
+
+bool HasCapability(const Credentials& credentials, int capability, const FileAttributes& attributes) {
+  return HasCapability(credentials, capability) &&
+         IsMapped(credentials.capabilities.mapped_uids, attributes.uid) &&
+         IsMapped(credentials.capabilities.mapped_gids, attributes.gid);
+}
+
 bool IsAccessGranted(const Credentials& credentials, const Inode& inode, uint32_t mask) {
+  mask &= S_IRWXO;
+  if (IsGrantedByCapability(credentials, inode, mask)) return true;
+  if (credentials.has_unknown_groups && IsGrantedToAnyGroup(credentials, inode, mask)) return true;
   if (!credentials.omitted_groups.empty()) {
     Credentials complete{credentials.uid, credentials.gid, credentials.groups};
     complete.groups.insert(complete.groups.end(), credentials.omitted_groups.begin(),
@@ -93,12 +130,9 @@ bool IsAccessGranted(const Credentials& credentials, const Inode& inode, uint32_
     if (!IsAccessGranted(complete, inode, mask)) return false;
   }
   const FileAttributes& attributes = inode.attributes;
-  mask &= S_IRWXO;
+  if (credentials.uid == 0) return false;
   uint32_t granted = attributes.mode;
-  if (credentials.uid == 0) {
-    const bool is_executable = inode.IsDirectory() || (attributes.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
-    granted = R_OK | W_OK | (is_executable ? X_OK : 0);
-  } else if (credentials.uid == attributes.uid) {
+  if (credentials.uid == attributes.uid) {
     granted >>= 6;
   } else if (!inode.access_acl.empty() && (attributes.mode & S_IRWXG) != 0) {  // Linux skips an empty mask.
     if (const std::optional<bool> is_granted = CheckGroupClass(credentials, inode, mask)) return *is_granted;

@@ -1,6 +1,8 @@
 // POSIX access control lists, with Linux's rules and its extended attribute format.
 #pragma once
 
+#include <linux/capability.h>
+
 #include "metadata/schema.h"
 
 namespace fairfs {
@@ -13,7 +15,12 @@ Result<Acl> ParseAcl(std::string_view value);
 std::string FormatAcl(const Acl& acl);
 
 bool IsGroupMember(const Credentials& credentials, uint32_t gid);
-// Returns whether the mode and the ACL grant `mask`, a combination of R_OK, W_OK and X_OK.
+bool IsMapped(const std::vector<IdRange>& ranges, uint32_t id);
+// `capability` is a CAP_ constant. The first ignores the user namespace; the second is for an inode with
+// `attributes`. Neither considers uid 0.
+bool HasCapability(const Credentials& credentials, int capability);
+bool HasCapability(const Credentials& credentials, int capability, const FileAttributes& attributes);
+// Returns whether the mode, the ACL or a capability grants `mask`, a combination of R_OK, W_OK and X_OK.
 bool IsAccessGranted(const Credentials& credentials, const Inode& inode, uint32_t mask);
 
 // Each keeps the permission bits of the mode and the access ACL in agreement.

@@ -11,17 +11,26 @@
 namespace fairfs {
 namespace {
 
+Result<void> CheckOwnerChange(const CallerCredentials& credentials, const Inode& inode, uint32_t uid,
+                              uint32_t gid) {
+  const FileAttributes& attributes = inode.attributes;
+  if (credentials.uid == 0 || (HasCapability(credentials, CAP_CHOWN, attributes) &&
+                               HasCapability(credentials, CAP_CHOWN, {.uid = uid, .gid = gid})))
+    return {};
+  FAIRFS_RETURN_IF_ERROR(CheckOwner(credentials, inode));
+  if (credentials.uid == attributes.uid && uid == attributes.uid) {
+    if (gid == attributes.gid || IsGroupMember(credentials, gid) || credentials.has_unknown_groups) return {};
+    if (std::ranges::count(credentials.unverified_groups, gid) != 0)
+      return MakeUnverifiedGroupError(credentials.uid);
+  }
+  return MakeError(ErrorCode::kNotPermitted, "uid {} cannot give inode {} to {}:{}", credentials.uid,
+                   attributes.inode, uid, gid);
+}
+
 Result<void> ChangeOwner(Operation& operation, Inode& inode, uint32_t uid, uint32_t gid) {
   const CallerCredentials& credentials = operation.credentials();
   FileAttributes& attributes = inode.attributes;
-  FAIRFS_RETURN_IF_ERROR(CheckOwner(credentials, inode));
-  if (credentials.uid != 0 &&
-      (uid != attributes.uid || (gid != attributes.gid && !IsGroupMember(credentials, gid)))) {
-    if (uid == attributes.uid && std::ranges::count(credentials.unverified_groups, gid) != 0)
-      return MakeUnverifiedGroupError(credentials.uid);
-    return MakeError(ErrorCode::kNotPermitted, "uid {} cannot give inode {} to {}:{}", credentials.uid,
-                     attributes.inode, uid, gid);
-  }
+  FAIRFS_RETURN_IF_ERROR(CheckOwnerChange(credentials, inode, uid, gid));
   if (!inode.IsDirectory()) {
     if ((attributes.mode & S_IXGRP) == 0)
       FAIRFS_RETURN_IF_ERROR(CheckGroupIdVerified(credentials, attributes.gid, attributes.mode));
@@ -42,7 +51,9 @@ Result<void> ChangeMode(Operation& operation, Inode& inode, uint32_t mode) {
   }
   FAIRFS_RETURN_IF_ERROR(CheckOwner(credentials, inode));
   FAIRFS_RETURN_IF_ERROR(CheckGroupIdVerified(credentials, attributes.gid, mode));
-  SetMode(inode, MaySetGroupId(credentials, attributes.gid) ? mode : mode & ~S_ISGID);
+  // The kernel has already cleared the bit unless the process is in the group.
+  const bool may_set_group_id = credentials.has_unknown_groups || MaySetGroupId(credentials, attributes.gid);
+  SetMode(inode, may_set_group_id ? mode : mode & ~S_ISGID);
   if (inode.writer_uid.value_or(credentials.uid) == credentials.uid || inode.writer_count == 0) return {};
   // Another user can write at any moment, which would clear the set-id bits.
   const uint32_t requested_mode = attributes.mode;
@@ -114,7 +125,10 @@ Result<EmptyReply> SetAcl(Operation& operation, const SetExtendedAttributeReques
                      "inode {} is not a directory, so it cannot have a default ACL", inode->GetId());
   }
   FAIRFS_RETURN_IF_ERROR(CheckOwner(operation.credentials(), *inode));
-  if (!is_default && !acl->empty() && !MaySetGroupId(operation.credentials(), inode->attributes.gid)) {
+  // The kernel does not decide this for the mount, but the bit of a directory grants no privilege.
+  const bool keeps_group_id = (operation.credentials().has_unknown_groups && inode->IsDirectory()) ||
+                              MaySetGroupId(operation.credentials(), inode->attributes.gid);
+  if (!is_default && !acl->empty() && !keeps_group_id) {
     FAIRFS_RETURN_IF_ERROR(
         CheckGroupIdVerified(operation.credentials(), inode->attributes.gid, inode->attributes.mode));
     inode->attributes.mode &= ~S_ISGID;

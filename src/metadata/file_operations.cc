@@ -248,6 +248,12 @@ Result<Inode> OpenExistingFile(Operation& operation, Inode&& inode, const OpenRe
   const uint32_t mask = (request.is_readable || !request.is_writable ? read_mask : 0) |
                         (request.is_writable || request.truncate ? W_OK : 0);
   if (!is_authorized) FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), inode, mask));
+  // For a create, the kernel has checked only the directory.
+  if (!is_authorized && request.create && operation.credentials().has_unknown_groups) {
+    CallerCredentials known = operation.credentials();
+    known.has_unknown_groups = false;
+    FAIRFS_RETURN_IF_ERROR(CheckAccess(known, inode, mask));
+  }
   if (request.checks_execution) FAIRFS_RETURN_IF_ERROR(CheckCannotBeExecuting(inode));
   if (request.is_writable || request.truncate)
     FAIRFS_RETURN_IF_ERROR(WaitForBufferedWrites(operation, inode));

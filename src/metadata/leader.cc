@@ -1,5 +1,7 @@
 #include "metadata/leader.h"
 
+#include <linux/capability.h>
+
 #include "metadata/issued_numbers.h"
 
 namespace fairfs {
@@ -19,6 +21,7 @@ constexpr Duration kMaxBlockedTime = 2s;
 // A client repeats a request after 1.5 s. If the leader executed the abandoned attempts, a queue of that
 // length would never shrink, and no reply would be in time.
 constexpr Duration kMaxQueueTime = 1s;
+constexpr size_t kMaxIdRangeCount = 340;  // Linux's limit for a user namespace.
 constexpr size_t kMaxFindDeletedFileCount = 16384;
 
 // Refuses a uid or gid that `peer` has not proved, and drops such supplementary groups: a process keeps
@@ -29,7 +32,15 @@ Result<void> RestrictCredentials(const Peer& peer, const GroupVerifier& verifier
     return MakeError(ErrorCode::kLimitExceeded, "group count {} exceeds {}", credentials.groups.size(),
                      kMaxSupplementaryGroupCount);
   }
+  ProcessCapabilities& capabilities = credentials.capabilities;
+  if (const size_t count = std::max(capabilities.mapped_uids.size(), capabilities.mapped_gids.size());
+      count > kMaxIdRangeCount)
+    return MakeError(ErrorCode::kLimitExceeded, "id range count {} exceeds {}", count, kMaxIdRangeCount);
   if (peer.IsTrusted()) return {};
+  credentials.has_unknown_groups = false;
+  // These grant nothing that the owner of an inode could not get with chmod.
+  capabilities.mask &= 1U << CAP_DAC_OVERRIDE | 1U << CAP_DAC_READ_SEARCH;
+  capabilities.mapped_uids = {{peer.uid, 1}};
   const auto is_foreign = [&](uint32_t gid) {
     return gid != peer.gid && !std::ranges::binary_search(peer.groups, gid);
   };

@@ -141,11 +141,16 @@ Result<void> CheckAccess(const CallerCredentials& credentials, const Inode& inod
 
 Result<void> CheckOwner(const Credentials& credentials, const Inode& inode) {
   if (credentials.uid == 0 || credentials.uid == inode.attributes.uid) return {};
+  // As on Linux, the gid need not be mapped.
+  if (HasCapability(credentials, CAP_FOWNER) &&
+      IsMapped(credentials.capabilities.mapped_uids, inode.attributes.uid))
+    return {};
   return MakeError(ErrorCode::kNotPermitted, "uid {} does not own inode {}", credentials.uid, inode.GetId());
 }
 
 bool MaySetGroupId(const Credentials& credentials, uint32_t gid) {
-  return credentials.uid == 0 || IsGroupMember(credentials, gid);
+  return credentials.uid == 0 || IsGroupMember(credentials, gid) ||
+         (HasCapability(credentials, CAP_FSETID) && IsMapped(credentials.capabilities.mapped_gids, gid));
 }
 
 Result<void> CheckGroupIdVerified(const CallerCredentials& credentials, uint32_t gid, uint32_t mode) {
