@@ -89,3 +89,10 @@ descriptor is open, and starts the program after the writer has ended.
 
 On a loaded machine, `test_history_is_correct_under_faults` once failed with "disk is in use by another process", just after the server had exited. Probably io_uring still held the
 file, because the kernel tears a ring down asynchronously. The simulated power loss now waits for the lock, as a starting server does.
+
+## The emulated guest
+
+`test_debian_kernel` once failed because its cluster was not ready after 120 s. The guest ran many times slower than its clock, so the idle cluster's heartbeats and
+lease renewals took 74% of its two CPUs, and calls timed out and were repeated. On a loaded host it took 196 and 414 s of its 600 s. Four or six CPUs did not help:
+neither run ended within 400 s at a load of 180. With `-icount` the guest's clock counts instructions, and 6 of 6 runs took 61 to 68 s at a load of 70 to 140.
+The guest now has one CPU, because with two it did not boot in 2 minutes. Its checks make one call at a time.

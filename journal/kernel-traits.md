@@ -37,3 +37,5 @@ cannot make a shared mapping, which came with the same series of patches.
 
 `test_debian_kernel` boots Debian's kernel with only a loopback interface and runs `kernel_checks.py`. It took 57 s at a machine load of about 100.
 The previous mount fails 4 of its 9 checks there. pytest itself is too slow there. The kernel is unpacked into the build directory, so the host's boot set-up is unchanged.
+
+Its clock counts instructions ([why](flaky-tests.md#the-emulated-guest)).

@@ -82,8 +82,10 @@ def test_debian_kernel(tmp_path: Path) -> None:
     (version,) = os.listdir(GUEST_ROOT / "lib/modules")
     shares = [Path("/usr"), Path("/etc"), REPOSITORY / "tests", BINARY.parent]
     (tmp_path / "initramfs.cpio").write_bytes(build_initramfs(tmp_path, version, shares))
+    # With -icount the guest's clock advances by 1 ns for each instruction, so that neither the emulation nor
+    # the host's load expires a lease. The kernel does not boot with it on two CPUs.
     command = [
-        "qemu-system-x86_64", "-accel", "tcg,thread=multi", "-cpu", "Westmere", "-smp", "2", "-m", "2560",
+        "qemu-system-x86_64", "-accel", "tcg", "-icount", "shift=0", "-cpu", "Westmere", "-m", "2560",
         "-nographic", "-no-reboot", "-nic", "none", "-kernel", GUEST_ROOT / f"boot/vmlinuz-{version}",
         "-initrd", tmp_path / "initramfs.cpio", "-append", "console=ttyS0 quiet mitigations=off panic=-1"
     ]
