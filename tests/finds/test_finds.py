@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from harness.ordering import get_start_rank
 
 DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = DIRECTORY.parents[1]
@@ -13,6 +14,7 @@ TIMEOUT_S = 420
 BUG_EXIT_STATUS = 1
 OPEN_STATES = ("open", "race", "slow")
 ROWS = [line.split() for line in (DIRECTORY / "bugs.txt").read_text().splitlines() if line[:1].isalpha()]
+ROWS.sort(key=lambda row: get_start_rank(row[2]))
 
 
 class BugShownError(AssertionError):

@@ -9,5 +9,5 @@ disks, fault_disk   Damage, power losses and old images of disks; I/O errors and
 library_client      The C library through ctypes, with its error codes
 workloads           `fairfs bench run`, and the evaluation of its trace
 script              The options and verdicts of the scripts in tests/finds
-build, namespaces, processes, users, waiting
+build, namespaces, ordering, processes, users, waiting
 """

@@ -8,6 +8,7 @@ from typing import Any
 import pytest
 from harness.build import PROGRAM, SOURCE_DIRECTORY
 from harness.local_cluster import LocalCluster as Cluster
+from harness.ordering import get_start_rank
 from harness.processes import list_processes, run_program  # noqa: F401 (tests import it)
 from harness.waiting import wait_until
 from mount_support import mount_roots, mounts  # noqa: F401 (fixtures)
@@ -22,14 +23,21 @@ PARALLEL_FILE_NAMES = {"test_consensus.py", "test_restore.py"}
 SYMPTOM_TYPES = (AssertionError, OSError, subprocess.SubprocessError, pytest.fail.Exception)
 
 
+def get_work_unit_name(item: pytest.Item) -> str:
+    """Return the xdist group of `item`, or else the name of its function."""
+    mark = item.get_closest_marker("xdist_group")
+    return mark.args[0] if mark else item.name.partition("[")[0]
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    """Narrow the xfail marks, and give each file that is not in PARALLEL_FILE_NAMES to one worker."""
+    """Narrow the xfail marks, give each file that is not in PARALLEL_FILE_NAMES to one worker, and sort."""
     for item in items:
         for mark in item.iter_markers("xfail"):
             mark.kwargs.setdefault("raises", SYMPTOM_TYPES)
-        if item.path.name not in PARALLEL_FILE_NAMES:
+        if item.path.name not in PARALLEL_FILE_NAMES and not item.get_closest_marker("xdist_group"):
             item.add_marker(pytest.mark.xdist_group(item.path.stem))
+    items.sort(key=lambda item: get_start_rank(get_work_unit_name(item)))
 
 
 def run_fairfs(*arguments: object, check: bool = True, **options: Any) -> subprocess.CompletedProcess[str]:

@@ -17,11 +17,16 @@ REPLICA_ONLY_ARCHIVES = [path for path in ARCHIVES if path.name[8:15] in ("0e918
 TIERED_ARCHIVES = [path for path in ARCHIVES if path not in REPLICA_ONLY_ARCHIVES]
 
 
+def make_parameters(paths):
+    """The tests of one archive share a worker, because they would wait for each other's lock."""
+    return [pytest.param(path, id=path.name, marks=pytest.mark.xdist_group(path.name)) for path in paths]
+
+
 def use_archives(paths):
-    return pytest.mark.parametrize("released_cluster", paths, indirect=True, ids=lambda path: path.name)
+    return pytest.mark.parametrize("released_cluster", make_parameters(paths), indirect=True)
 
 
-@pytest.fixture(params=ARCHIVES, ids=lambda path: path.name)
+@pytest.fixture(params=make_parameters(ARCHIVES))
 def released_cluster(request, tmp_path):
     cluster = Cluster(tmp_path / "cluster")
     cluster.directory.mkdir()
