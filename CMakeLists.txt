@@ -3,6 +3,7 @@ project(fairfs VERSION 0.5.0 LANGUAGES C CXX)
 
 option(FAIRFS_BUILD_TESTS "Build the tests, the simulator and the tools" ON)
 option(FAIRFS_PORTABLE "Build only the client, for scripts/package.sh --portable" OFF)
+option(FAIRFS_PRECOMPILE_HEADERS "Precompile the most used library headers, which clang-tidy cannot read" OFF)
 set(FAIRFS_SANITIZE "" CACHE STRING "Value for -fsanitize, such as address,undefined or thread")
 
 if(NOT CMAKE_BUILD_TYPE)

@@ -24,7 +24,7 @@ fi
 
 tools=$environment/bin/x86_64-conda-linux-gnu
 export PKG_CONFIG_LIBDIR=$environment/lib/pkgconfig CC=$tools-gcc CXX=$tools-g++
-export CXXFLAGS="-isystem $environment/include -ffile-prefix-map=$PWD=."
+export CXXFLAGS="${CXXFLAGS:-} -isystem $environment/include -ffile-prefix-map=$PWD=."
 # GCC 12 reports false overflows in the header-only fmt.
 CXXFLAGS+=" -Wno-array-bounds"
 export LDFLAGS="-static-libstdc++ -static-libgcc -Wl,--as-needed -Wl,-rpath,$environment/lib"

@@ -6,8 +6,8 @@ cd "$(dirname "$0")/.."
 sanitizers=${1:?expected address,undefined or thread}
 directory=build-${sanitizers%%,*}
 scripts/install-packages.sh build
-cmake -S . -B "$directory" -G Ninja -DFAIRFS_SANITIZE="$sanitizers" -DCMAKE_BUILD_TYPE=None \
-  -DCMAKE_CXX_FLAGS='-Og -g1' >/dev/null
+CXXFLAGS="${CXXFLAGS:-} -Og -g1" cmake -S . -B "$directory" -G Ninja -DFAIRFS_SANITIZE="$sanitizers" \
+  -DCMAKE_BUILD_TYPE=None -DFAIRFS_PRECOMPILE_HEADERS=ON >/dev/null
 selection=(--label-regex unit)
 mapfile -t programs < <(ctest --test-dir "$directory" --show-only "${selection[@]}" 2>/dev/null |
   awk '$1 == "Test" && $2 ~ /^#/ { sub("/.*", "", $3); print $3 }' | sort -u)
