@@ -93,7 +93,7 @@ Result<std::string> LocalNode::DescribeOrigin(const std::string& canonical_path)
       {"beegfs", "ceph", "cifs", "fuse.ceph-fuse", "fuse.fairfs", "fuse.glusterfs", "gpfs", "lustre", "nfs",
        "nfs4", "panfs", "pvfs2", "smb3", "wekafs"});
   const std::optional<MountEntry> mount = FindMountEntry(descriptor());
-  const std::string host = "host " + GetHostName();
+  std::string host = "host " + GetHostName();
   // In a chroot, the table may lack the mount.
   if (!mount || !canonical_path.starts_with(mount->mount_point)) return host;
   // Bind mounts can put different directories of one file system at the same path.
