@@ -59,6 +59,7 @@ class ClusterState {
   const ClusterMap& map() const { return map_; }
   const DiskMonitor& monitor() const { return controller_.monitor(); }
   std::span<const PlacementDisk> disk_statuses() const { return disk_statuses_; }
+  uint64_t link_plan_version() const { return placer_.link_plan_version(); }
   // Tells the load planner that the writes of `job` can be placed under `policy`.
   void RecordWriter(JobId job, const LayoutPolicy& policy);
   // Returns `job` if it needs placements of its own, and otherwise the id under which jobs share theirs.

@@ -40,8 +40,14 @@ void PoolPlacer::HandleStatusChange(TimePoint now) {
   spilling_jobs_.clear();
   for (const PlacementDisk& status : statuses_)
     spilling_jobs_.insert(status.spilling_jobs.begin(), status.spilling_jobs.end());
+  if (!is_load_aware_) return;
+  for (const PoolId pool : used_pools_) {
+    if (!link_planners_.try_emplace(pool, pool).first->second.UpdatePlan(map_, statuses_, now)) continue;
+    ++link_plan_version_;
+    for (auto& [key, table] : tables_) table.Expire();
+  }
   // An allocation does not wait for a planner's thread, so the first one after a pause needs a recent plan.
-  if (!is_load_aware_ || !has_planner_thread_) return;
+  if (!has_planner_thread_) return;
   for (const PoolId pool : used_pools_) GetPlanner(pool).GetPreferences(map_, statuses_, now);
 }
 

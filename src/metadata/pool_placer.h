@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "protocol/pools.h"
+#include "scheduler/link_planner.h"
 #include "scheduler/load_planner.h"
 #include "scheduler/placement_table.h"
 
@@ -17,8 +18,8 @@ class PoolPlacer {
   using PlaceFunction = Result<std::vector<WeightedPair>>(const ClusterMap&, std::span<const PlacementDisk>,
                                                           const PlacementRequest&);
 
-  // `map` and `statuses` may change, and must outlive this object.
-  PoolPlacer(const ClusterMap& map, const std::vector<PlacementDisk>& statuses, bool is_load_aware,
+  // `map` and `statuses` may change, and must outlive this object, which sets PlacementDisk::link.
+  PoolPlacer(const ClusterMap& map, std::vector<PlacementDisk>& statuses, bool is_load_aware,
              bool has_planner_thread)
       : map_(map),
         statuses_(statuses),
@@ -28,6 +29,8 @@ class PoolPlacer {
   // Call after each change of the disks or pools of the map.
   void HandleDiskChange();
   void HandleStatusChange(TimePoint now);
+  // Increases whenever earlier placements overload the link of a server.
+  uint64_t link_plan_version() const { return link_plan_version_; }
   // True if `job` has used up its part of some flash drive, so that other jobs' placements do not suit it.
   bool IsSpilling(JobId job) const;
   // See LoadPlanner::RecordAllocation.
@@ -47,10 +50,12 @@ class PoolPlacer {
   bool HasEnoughDrives(PoolId pool, JobId job) const;
 
   const ClusterMap& map_;
-  const std::vector<PlacementDisk>& statuses_;
+  std::vector<PlacementDisk>& statuses_;
   const bool is_load_aware_;
   const bool has_planner_thread_;
   std::deque<LoadPlanner> planners_;  // By pool id.
+  std::map<PoolId, LinkPlanner> link_planners_;
+  uint64_t link_plan_version_ = 0;
   absl::flat_hash_set<JobId> spilling_jobs_;
   std::vector<PoolId> used_pools_;
   std::map<std::pair<PoolPolicy, JobId>, PlacementTable> tables_;  // The job is zero unless it spills.

@@ -32,7 +32,8 @@ constexpr size_t kMaxDoublingCount = 4;
 constexpr size_t kMaxQueuedReviewCount = 16384;
 constexpr size_t kReviewsPerSlice = 8;
 constexpr Duration kSlicePause = 1ms;
-// Reviews that start no move get about 5% of the leader's time, and may save it up for this long.
+// Reviews that start no move, or one for a link, get about 5% of the leader's time, and may save it up for
+// this long.
 constexpr Duration kPausePerReviewedEntry = 4us;
 constexpr Duration kMaxReviewBurst = 10s;
 // An object with this much of its share of the segment is left alone.
@@ -47,9 +48,12 @@ constexpr Duration kMaxSealTimeout = 1min;
 constexpr int kSealTimeoutPerLatency = 3;
 constexpr size_t kMaxSealCount = 4096;
 constexpr size_t kMaxInexactRangeCount = 256;
+// Ranks drift apart behind a slow link, and each closed gap leaves some of their writes on it.
+constexpr size_t kMaxRangeCountForLink = 1024;
 // Bounds of the encoded moves of a segment, below which another may start. kMaxSegmentsPerRequest layouts
 // must fit in a reply.
 constexpr size_t kMaxMoveBytesForLoad = 32 * kKiB;
+constexpr size_t kMaxMoveBytesForLink = 64 * kKiB;
 constexpr size_t kMaxMoveBytesForSpace = 128 * kKiB;
 
 std::optional<SegmentLayout> LoadMovableSegment(Transaction& transaction, const Result<Inode>& inode,
@@ -60,7 +64,10 @@ std::optional<SegmentLayout> LoadMovableSegment(Transaction& transaction, const 
 }
 
 bool HasRoomForMove(const SegmentLayout& layout, const MovePlan& plan) {
-  return Encode(layout.moves).size() < (plan.has_full_disk ? kMaxMoveBytesForSpace : kMaxMoveBytesForLoad);
+  const size_t max_bytes = plan.has_full_disk ? kMaxMoveBytesForSpace
+                           : plan.is_for_link ? kMaxMoveBytesForLink
+                                              : kMaxMoveBytesForLoad;
+  return Encode(layout.moves).size() < max_bytes;
 }
 
 // A sequential writer leaves gaps of up to two stripes between the units of one object.
@@ -76,6 +83,15 @@ bool IsNearlyComplete(const GrowingObject& growing, const Inode& inode, const Se
   if (!layout.moves.empty() || share == group_shares.end()) return false;
   const ByteRange range = GetSegmentRange(layout.index, inode.segment_size);
   return growing.data_bytes >= kMaxFilledFraction * share->second * (range.end - range.begin);
+}
+
+bool UsesCongestedServer(const MoveProblem& problem) {
+  return std::ranges::any_of(problem.group_shares, [&](const auto& entry) {
+    return std::ranges::any_of(problem.map.groups[entry.first.value].members, [&](const GroupMember& member) {
+      return member.disk.value < problem.statuses.size() &&
+             problem.statuses[member.disk.value].link.IsCongested();
+    });
+  });
 }
 
 // The leader does not know where a file will end, and expects it to grow by as much as it has so far.
@@ -254,10 +270,12 @@ std::vector<DiskId> SegmentMover::ChooseDisksToPoll() {
 
 void SegmentMover::PollDisks() {
   const ClusterMap& map = cluster_.committed_map();
-  if (executor_.GetTime() >= placement_expiry_time_ || map.version != placement_map_version_) {
+  if (executor_.GetTime() >= placement_expiry_time_ || map.version != placement_map_version_ ||
+      cluster_.link_plan_version() != placement_link_plan_version_) {
     desired_placements_.clear();
     placement_expiry_time_ = executor_.GetTime() + map.disks.size() * kPlacementLifetimePerDisk;
     placement_map_version_ = map.version;
+    placement_link_plan_version_ = cluster_.link_plan_version();
   }
   std::erase_if(review_states_, [oldest_time = executor_.GetTime() - kReviewStateLifetime](
                                     const auto& entry) { return entry.second.next_time < oldest_time; });
@@ -317,7 +335,9 @@ void SegmentMover::ReviewSegment(const GrowingObject& growing) {
       GetDesiredPlacement(inode->policy, inode->pools, cluster_.GetPlacementJob(growing.job));
   if (!desired) return;
   const MoveProblem problem = BuildProblem(growing.job, *inode, *layout, *desired);
-  if (IsNearlyComplete(growing, *inode, *layout, problem.group_shares)) return ChargeReview(*layout);
+  // The objects on a congested server lag behind the others.
+  if (IsNearlyComplete(growing, *inode, *layout, problem.group_shares) && !UsesCongestedServer(problem))
+    return ChargeReview(*layout);
   cluster_.RecordWriter(growing.job, inode->policy);
   std::map<DiskId, TimePoint> earlier_times = std::exchange(state.overload_times, {});
   bool is_due = false;
@@ -332,6 +352,8 @@ void SegmentMover::ReviewSegment(const GrowingObject& growing) {
   std::optional<MovePlan> plan = is_due ? PlanSegmentMove(problem, *inode, *layout) : std::nullopt;
   if (plan && !IsWorthItsSeals(*plan, growing, *inode)) plan = PlanMinimalMove(problem, unusable_disks);
   if (!plan || !HasRoomForMove(*layout, *plan)) return ChargeReview(*layout);
+  // On uneven machines, some server is always congested.
+  if (plan->is_for_link) ChargeReview(*layout);
   StartMove(key, std::move(*plan), /*is_exact=*/false);
 }
 
@@ -351,7 +373,8 @@ void SegmentMover::LogGeneration(SegmentKey key) {
     return FinishMove(key);
   if (inode->NeedsAudit()) return FinishMove(key);  // A seal replaces the generation that shows a loss.
   move.generation = layout->generation = inode->move_generation = inode->GetNextGeneration();
-  move.max_gap = move.is_exact ? 0 : ComputeMaxGap(*layout);
+  // The writes that wait for a link are gaps between held units.
+  move.max_gap = move.is_exact || move.plan.is_for_link ? 0 : ComputeMaxGap(*layout);
   StoreSegment(transaction, *inode, *layout);
   StoreInode(transaction, *inode);
   transaction.DependOnOpenBatch();
@@ -426,8 +449,11 @@ void SegmentMover::LogMove(SegmentKey key) {
     if (const uint64_t end = GetBaseDataEnd(base); end != 0)
       move.held_ranges.push_back({base.range.begin, AlignUp(end, layout->stripe_unit)});
   }
-  std::vector<ByteRange> kept_ranges = MergeRanges(
-      std::move(move.held_ranges), move.max_gap, move.is_exact ? kMaxHeldRangeCount : kMaxInexactRangeCount);
+  const size_t max_range_count = move.is_exact           ? kMaxHeldRangeCount
+                                 : move.plan.is_for_link ? kMaxRangeCountForLink
+                                                         : kMaxInexactRangeCount;
+  std::vector<ByteRange> kept_ranges =
+      MergeRanges(std::move(move.held_ranges), move.max_gap, max_range_count);
   const ByteRange range = GetSegmentRange(key.second, inode->segment_size);
   if (!move.plan.has_full_disk && kept_ranges.size() == 1 &&
       kept_ranges.front().end - kept_ranges.front().begin + 2 * move.max_gap >= range.end - range.begin) {

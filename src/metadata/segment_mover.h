@@ -93,9 +93,10 @@ class SegmentMover {
       desired_placements_;
   TimePoint placement_expiry_time_;
   uint64_t placement_map_version_ = 0;
+  uint64_t placement_link_plan_version_ = 0;
   uint64_t poll_count_ = 0;
   TimePoint search_end_time_ = TimePoint::min();
-  TimePoint review_pause_end_time_ = TimePoint::min();  // Each review that starts no move advances it.
+  TimePoint review_pause_end_time_ = TimePoint::min();  // ChargeReview advances it.
   std::deque<GrowingObject> reviews_;
   std::map<SegmentKey, ReviewState> review_states_;
   std::map<SegmentKey, Move> moves_;

@@ -537,18 +537,21 @@ void WritePipeline::WriteCopy(uint64_t sequence, DiskId member, uint32_t attempt
   ReplicateRequest request{group_->MakeTarget(member), GetCommittedBelow(), write.tag, write.record,
                            write.is_latest};
   request.tag.send_time = group_->disk.peer_links[member].EstimateTime(group_->disk.executor.GetTime());
-  SendRequest(group_->disk.transport, group_->GetAddress(member), Lane::kData, request,
-              write.payload, kReplicateTimeout * (attempt + 1),
-              [self = shared_from_this(), sequence, member, attempt](Result<WithPayload<ReplicateReply>> reply) {
-                if (self->group_->is_retired) return;
-                DiskContext& disk = self->group_->disk;
-                if (reply) {
-                  disk.peer_links[member].RecordNotice(reply->body.link, disk.executor.GetTime());
-                } else if (reply.error().code == ErrorCode::kOutcomeUnknown) {
-                  disk.RecordUnansweredRequest(member);
-                }
-                self->HandleCopyResult(sequence, member, attempt, reply.has_value());
-              });
+  // A seal must not queue behind the payloads for the slow link that it is meant to relieve.
+  const Lane lane = write.record.pieces.empty() ? Lane::kControl : Lane::kData;
+  SendRequest(
+      group_->disk.transport, group_->GetAddress(member), lane, request, write.payload,
+      kReplicateTimeout * (attempt + 1),
+      [self = shared_from_this(), sequence, member, attempt](Result<WithPayload<ReplicateReply>> reply) {
+        if (self->group_->is_retired) return;
+        DiskContext& disk = self->group_->disk;
+        if (reply) {
+          disk.peer_links[member].RecordNotice(reply->body.link, disk.executor.GetTime());
+        } else if (reply.error().code == ErrorCode::kOutcomeUnknown) {
+          disk.RecordUnansweredRequest(member);
+        }
+        self->HandleCopyResult(sequence, member, attempt, reply.has_value());
+      });
 }
 
 void WritePipeline::HandleCopyResult(uint64_t sequence, DiskId member, uint32_t attempt, bool is_durable) {

@@ -92,6 +92,12 @@ std::optional<Duration> ChooseMinAge(const JobLoad& load, double median_backlog_
   return share_ratio > kSevereShareRatio ? Duration{} : kMinAgeWithLongQueue;
 }
 
+// The same for a disk whose server's link or CPU is congested.
+Duration ChooseMinAge(const LinkPlan& link, double share_ratio) {
+  return link.congested_wait_s > kMinDrainSeconds || share_ratio > kSevereShareRatio ? Duration{}
+                                                                                     : kMinAgeWithLongQueue;
+}
+
 // Replaces each group on `overloaded` disks by one pair, preferably on disks that the segment does not use.
 MovePlan PlanNarrowMove(const MoveProblem& problem, const DiskSet& overloaded) {
   MovePlan plan;
@@ -151,9 +157,34 @@ std::vector<WeightedPair> ConvertToWeights(const std::vector<PairShare>& shares)
   return pairs;
 }
 
+// Returns, by disk id, the fraction of the segment's units of which the disk stores a copy in a sealable
+// group.
+std::vector<double> ComputeDiskShares(const MoveProblem& problem) {
+  std::vector<double> shares(problem.map.disks.size());
+  for (const auto& [group, share] : problem.group_shares) {
+    if (!CanSeal(problem, group)) continue;
+    for (const GroupMember& member : GetMembers(problem, group)) shares[member.disk.value] += share;
+  }
+  return shares;
+}
+
+// Returns the part of a sealed group's `share` that its pair can keep, so that each of its `overloaded` disks
+// has its desired share.
+double ComputeRetainedShare(const MoveProblem& problem, const DiskSet& overloaded,
+                            const std::vector<double>& disk_shares, GroupId group, double share) {
+  double fraction = GetMembers(problem, group).size() == 2 ? 1 : 0;
+  for (const GroupMember& member : GetMembers(problem, group)) {
+    if (overloaded.contains(member.disk))
+      fraction = std::min(fraction, problem.desired.GetShare(member.disk) / disk_shares[member.disk.value]);
+  }
+  return fraction * share;
+}
+
 // Gives the nearby disks their desired pairs and shares. The rest of the moved share goes to distant pairs.
-MovePlan PlanWideMove(const MoveProblem& problem, const DiskSet& overloaded) {
-  DiskSet nearby_disks = FindNearbyDisks(problem, overloaded);
+MovePlan PlanWideMove(const MoveProblem& problem, const DiskSet& overloaded, bool is_for_link) {
+  // For a link, no other groups are sealed: the ranks have run far ahead there, and the ranges that those
+  // groups keep would cover the waiting writes. The sealed pairs stay instead, with smaller shares.
+  DiskSet nearby_disks = is_for_link ? DiskSet() : FindNearbyDisks(problem, overloaded);
   double overloaded_share = 0;
   for (const auto& [group, share] : problem.group_shares)
     overloaded_share += HasMemberIn(problem, group, overloaded) ? share : 0;
@@ -165,6 +196,8 @@ MovePlan PlanWideMove(const MoveProblem& problem, const DiskSet& overloaded) {
   }
   MovePlan plan;
   double moved_share = 0;
+  std::vector<PairShare> shares;
+  const std::vector<double> disk_shares = is_for_link ? ComputeDiskShares(problem) : std::vector<double>();
   std::vector<double> kept_disk_shares(problem.map.disks.size());
   for (const auto& [group, share] : problem.group_shares) {
     const std::vector<GroupMember>& members = GetMembers(problem, group);
@@ -175,14 +208,18 @@ MovePlan PlanWideMove(const MoveProblem& problem, const DiskSet& overloaded) {
         nearby_disks.contains(members.front().disk) || HasMemberIn(problem, group, overloaded);
     if (!is_desired && is_affected && CanSeal(problem, group)) {
       plan.sealed_groups.push_back(group);
-      moved_share += share;
+      const double retained_share =
+          is_for_link ? ComputeRetainedShare(problem, overloaded, disk_shares, group, share) : 0;
+      moved_share += share - retained_share;
+      if (retained_share == 0) continue;
+      shares.push_back({{members[0].disk, members[1].disk}, retained_share});
+      for (const GroupMember& member : members) kept_disk_shares[member.disk.value] += retained_share;
       continue;
     }
     if (deficit != deficits.end()) deficit->second -= share;
     for (const GroupMember& member : members) kept_disk_shares[member.disk.value] += share;
   }
 
-  std::vector<PairShare> shares;
   std::vector<PairShare> distant_shares;
   double free_share = 0;
   for (const WeightedPair& pair : problem.desired.pairs()) {
@@ -234,11 +271,7 @@ bool HasLowShare(const DesiredPlacement& desired, DiskId disk) {
 }
 
 std::vector<Overload> FindOverloads(const MoveProblem& problem) {
-  std::vector<double> shares(problem.map.disks.size());
-  for (const auto& [group, share] : problem.group_shares) {
-    if (!CanSeal(problem, group)) continue;
-    for (const GroupMember& member : GetMembers(problem, group)) shares[member.disk.value] += share;
-  }
+  const std::vector<double> shares = ComputeDiskShares(problem);
   absl::flat_hash_set<PoolId> desired_pools;
   for (const DiskInfo& disk : problem.map.disks) {
     if (problem.desired.GetShare(disk.id) > 0) desired_pools.insert(disk.pool);
@@ -257,22 +290,30 @@ std::vector<Overload> FindOverloads(const MoveProblem& problem) {
     const bool is_in_other_pool = !desired_pools.contains(disk.pool);
     const bool is_unusable = status.IsFullFor(problem.job) || !disk.IsPlaceable() || disk.is_slow ||
                              (is_in_other_pool && disk.is_flash);
+    const double share_ratio = share / std::max(desired_share, 1e-9);
+    const bool is_link_congested = status.link.IsCongested();
     const std::optional<Duration> min_age =
-        is_unusable        ? Duration{}
-        : is_in_other_pool ? kMinAgeInOtherPool
-                           : ChooseMinAge(GetJobLoad(problem, disk.id), *median_backlog_s,
-                                          share / std::max(desired_share, 1e-9));
-    if (min_age) overloads.push_back({disk.id, *min_age, is_unusable});
+        is_unusable         ? Duration{}
+        : is_in_other_pool  ? kMinAgeInOtherPool
+        : is_link_congested ? ChooseMinAge(status.link, share_ratio)
+                            : ChooseMinAge(GetJobLoad(problem, disk.id), *median_backlog_s, share_ratio);
+    if (min_age) overloads.push_back({disk.id, *min_age, is_unusable, is_link_congested});
   }
   return overloads;
 }
 
 std::optional<MovePlan> PlanMove(const MoveProblem& problem) {
   DiskSet overloaded;
-  for (const Overload& overload : FindOverloads(problem)) overloaded.insert(overload.disk);
+  bool is_for_link = false;
+  for (const Overload& overload : FindOverloads(problem)) {
+    overloaded.insert(overload.disk);
+    is_for_link |= overload.is_link_congested;
+  }
   if (overloaded.empty()) return std::nullopt;
-  MovePlan plan = problem.is_narrow ? PlanNarrowMove(problem, overloaded) : PlanWideMove(problem, overloaded);
+  MovePlan plan = problem.is_narrow ? PlanNarrowMove(problem, overloaded)
+                                    : PlanWideMove(problem, overloaded, is_for_link);
   if (plan.sealed_groups.empty() || plan.pairs.empty()) return std::nullopt;
+  plan.is_for_link = is_for_link;
   plan.has_full_disk = std::ranges::any_of(
       overloaded, [&](DiskId disk) { return GetStatus(problem, disk).IsFullFor(problem.job); });
   return plan;

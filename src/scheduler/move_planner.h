@@ -41,6 +41,7 @@ struct MovePlan {
   std::vector<GroupId> sealed_groups;  // Sorted.
   std::vector<WeightedPair> pairs;     // They get the unwritten units of those.
   bool has_full_disk = false;          // For the job, among the members of `sealed_groups`.
+  bool is_for_link = false;            // One of those is on a server whose link or CPU is congested.
 };
 
 bool HasWrites(const PlacementDisk& status);
@@ -52,10 +53,12 @@ struct Overload {
   // How long it must last before a move, because a weak sign may be noise in the load reports.
   Duration min_age{};
   bool is_disk_unusable = false;  // It is full, draining or slow, or flash that the job must leave.
+  bool is_link_congested = false;
 };
 
 // A segment overloads a disk that is full for the job, draining, slow or in no desired pool, and one on which
-// the job's writes queue and which has clearly more than its desired share. The result is in order of disk.
+// the job's writes queue, or whose server is congested, and which has clearly more than its desired share.
+// The result is in order of disk.
 std::vector<Overload> FindOverloads(const MoveProblem& problem);
 // Seals only groups near the overloaded disks. Returns std::nullopt if no move is needed or possible.
 std::optional<MovePlan> PlanMove(const MoveProblem& problem);

@@ -36,6 +36,8 @@ constexpr double kMinToleratedBacklogSeconds = 0.25;
 constexpr double kToleratedBacklogRatio = 2;
 // Space is scarce once one of the allowed disks has less than this fraction free.
 constexpr double kScarceFreeFraction = 0.15;
+// A server that is too slow even for this weight gets nothing.
+constexpr double kMinProbeWeight = 0.4;
 constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
 
 bool IsAllowed(const DiskInfo& disk, const LayoutPolicy& policy) {
@@ -114,6 +116,13 @@ void ReduceStalledWeights(std::span<const PlacementDisk* const> statuses, const 
   }
 }
 
+// Rounds down, because too high a weight slows down the whole writer. But only a server that gets some writes
+// can show that it has recovered.
+uint32_t ScaleWeight(uint32_t weight, double link_factor) {
+  const double scaled = weight * link_factor;
+  return static_cast<uint32_t>(scaled < kMinProbeWeight ? 0 : std::max(scaled, 1.0));
+}
+
 // A write costs its primary twice the CPU time of its secondary, and CPU time is what limits a flash drive.
 // So each drive is the primary for half of its pair's writes (journal/flash-data-path.md).
 void AddReversedFlashPairs(const ClusterMap& map, std::vector<WeightedPair>& pairs) {
@@ -190,7 +199,7 @@ Result<std::vector<WeightedPair>> PairAllowedDisks(const ClusterMap& map,
   for (size_t index = 0; index < disks.size(); ++index) {
     // A slow disk would add little bandwidth, and the longest waits.
     const bool is_avoided = !request.disk_preferences.empty() && map.disks[disks[index].id.value].is_slow;
-    disks[index].weight = is_avoided ? 0 : weights[index];
+    disks[index].weight = is_avoided ? 0 : ScaleWeight(weights[index], disk_statuses[index]->link.factor);
   }
   if (!request.disk_preferences.empty()) ReduceStalledWeights(disk_statuses, request, disks);
 

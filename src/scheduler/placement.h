@@ -11,6 +11,14 @@
 
 namespace fairfs {
 
+// What LinkPlanner has decided for the disks of one server.
+struct LinkPlan {
+  float factor = 1;            // Of their weights; at most 1.
+  float congested_wait_s = 0;  // LinkLoad::wait_s if writers gather at the server, and otherwise 0.
+
+  bool IsCongested() const { return congested_wait_s > 0 && factor < 1; }
+};
+
 // From a disk's latest DiskReport.
 struct PlacementDisk {
   std::optional<uint64_t> free_bytes;  // Absent until the first report; the disk then counts as empty.
@@ -18,6 +26,7 @@ struct PlacementDisk {
   bool is_report_overdue = false;  // The disk may have failed, but is not yet marked as down.
   uint64_t remainder_bytes = 0;
   std::vector<JobId> spilling_jobs;  // They have used up their part of this flash drive.
+  LinkPlan link;
 
   bool IsFull() const { return free_bytes && *free_bytes < kFirstSegmentSize + remainder_bytes; }
   bool IsFullFor(JobId job) const { return IsFull() || std::ranges::count(spilling_jobs, job) != 0; }
