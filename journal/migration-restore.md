@@ -13,7 +13,7 @@ The listing is soft state: a new leader repeats it, and adoption is idempotent.
 | Case | Result | Why |
 | --- | --- | --- |
 | An eviction record names the base | Adopted, however few chunks answer | It was committed, and the disks may return |
-| None does, and it overlaps nothing older | Not adopted, unless the objects lack data that they had at the backup | They still have the data, or the record was lost with its group |
+| None does, and it overlaps nothing older | Not adopted, unless the objects lack data that they had at the backup, or a group's loss has followed it | They still have the data, or the record was lost with its group |
 | None does, and it overlaps an older base | Adopted if it can be decoded | It may have replaced that one. If it was aborted, it is as good |
 | A record's base is gone | A lost range | The file was truncated or deleted |
 | The table or its later sets are missing | They get the disks that hold the chunks | A repair from stray chunks would copy all of the data |

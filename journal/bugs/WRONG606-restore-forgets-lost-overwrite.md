@@ -18,4 +18,16 @@ The disks would have to store the accepted loss. Setting the group's `lost_versi
 
 **Later.** Disks now store an accepted loss (WRONG711), so `restore/later_change_hides_lost_overwrite_from_restore` passes too, with a later write or a truncation.
 
-**Still open.** A model tester showed one more case: the backup is made during the migration, and `BaseAuditor` takes the adopted base for later than the backup (`restore/restore_undoes_overwrite_during_migration`).
+## A backup during the migration
+
+**Found by** a model tester: the overwrite follows the attempt's snapshot, and precedes the backup.
+
+**Cause.** The audit took every adopted base for later than the backup, and assumed that an unfinished attempt could evict all bytes of its range.
+
+**Fix.** For each object under an attempt, the backup counts the bytes that the attempt can evict. If more are missing, that base is distrusted too.
+Where the counts are absent or include an old copy, such a base is retired only if no loss followed it or the file is unchanged.
+An attempt that committed after the backup is now also adopted if all of its records were lost. Its chunks were deleted before.
+
+**Tests.** `BackupDuringMigrationTest`, and `restore/restore_undoes_overwrite_during_migration`.
+
+**Cost.** 8 bytes for each object in a backup, and a listing of the extents of each object that is migrating.

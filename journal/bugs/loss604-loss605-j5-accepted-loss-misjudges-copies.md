@@ -21,4 +21,22 @@ Sending all evictions again needs a scan of every layout while the group waits.
 
 **Still open.** A reopening covers every group that the leader takes for available. So if both disks of one fail about a second before a write to another group of that base, or at any time after it, the units
 of the lost group give `EIO`. A reopening for each group would end both cases, but logs the layout up to 512 times for one base.
-An old copy can also undo a truncation outside all bases, or raise the size of a file that has a writer, as it can for data that has not migrated.
+
+## An old copy undid a truncation
+
+**How it showed.** A former member had left before a truncation. After `accept-loss`, a writer saw the old size, and the old bytes in a later hole.
+
+**Cause.** Only the lost disks had the truncation's hole, and `MayPrecedeBase` applies only inside a base.
+
+**Fix.** No valid data lies past an exact size. So before a file with an exact size gets a writer or grows, the leader truncates it to that size, once after each loss of a group of its last segment (`TrimOldData`).
+No new segment uses a group with an accepted loss, which may have the object of a removed segment.
+
+**Tests.** `LostGroupTest.{OldCopyDoesNotUndoTheTruncationOfAClosedFile, NewSegmentDoesNotInheritTheOldCopyOfARemovedOne}`, and `restore/accept_loss_undoes_truncation`.
+
+**Costs.** 8 bytes in each inode. An open for writing of a file that was ever truncated or restored reads its last layout. The extra truncation waits for the groups of that segment,
+and the restore of an earlier backup treats it like any other: the segment's holes give `EIO`.
+
+**Still open** (`restore/accept_loss_undoes_truncation --open`). A file that has a writer during `accept-loss` has no exact size, and data past its logged size may be acknowledged.
+By reading, the same holds for a file that awaits the audit of a restore, and for an unmigrated hole that a file got after its truncation and before the loss.
+Repeating the logged truncations was rejected. A write does not raise an object's generation, and a truncation skips the objects without data past its size. So a low generation does not prove that
+the data is old, and the repetition would destroy the only copy of later writes. An exact rule needs each truncation's version in each object, kept by the leader.

@@ -51,6 +51,9 @@ Json DescribeStripes(const ClusterStatus& status, std::vector<std::string>& prob
   const StripeHealth& health = status.stripes;
   if (status.are_code_tables_detached && std::ranges::none_of(status.map.groups, IsDetached))
     problems.push_back(DescribeChunkListing(status.map));
+  if (status.may_have_vanished_bases && !status.are_code_tables_detached)
+    problems.emplace_back(
+        "restored files may have lost their chunks; the comparison with the disks has not ended");
   if (health.degraded_count != 0) {
     problems.push_back(
         fmt::format("{} stripes of encoded data lack a chunk, and {} of them cannot lose another",

@@ -35,6 +35,7 @@ constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kGroupRetryTimeout = 5s;  // Longer than a failover.
 
 using File = std::unique_ptr<FILE, decltype(&fclose)>;
+using ObjectRecords = std::vector<std::pair<ObjectId, BackupObjectRecord>>;
 
 std::string FormatMagic(uint32_t version) { return fmt::format("{}{}\n", kMagicPrefix, version); }
 
@@ -137,6 +138,7 @@ class BackupWriter {
     if (!snapshot) return MakeSystemError(errno, "cannot create " + snapshot_path);
     unlink(snapshot_path.c_str());
 
+    object_recorder_.emplace(status->map);
     // A write that the snapshot lacks changes an earlier digest. Data that it has appears in a later one.
     earlier_digests_ = CollectDigests(/*object_file=*/nullptr);
     FAIRFS_RETURN_IF_ERROR(WriteSnapshot(snapshot.get()));
@@ -181,6 +183,10 @@ class BackupWriter {
       return MakeError(ErrorCode::kProtocolError, "the status names no leader");
     FAIRFS_RETURN_IF_ERROR(RunUntilComplete<AppliedPosition>(*loop_, [&](Callback<AppliedPosition> done) {
       const auto consume = [&](const AppliedPosition&, const std::string& changes, Callback<void> next) {
+        const Result<std::vector<Change>> entries = ParseChanges(changes);
+        if (!entries) return next(ForwardError(entries));
+        for (const Change& entry : *entries)
+          object_recorder_->AddSnapshotEntry(entry.key, entry.value.value_or(""));
         next(changes.empty() ? Result<void>() : WriteFrame(file, changes, path_));
       };
       DownloadSnapshot(*transport_, source->address, consume, std::move(done));
@@ -188,12 +194,23 @@ class BackupWriter {
     return {};
   }
 
-  Result<void> WriteObjectRecords(FILE* file, const std::vector<ObjectSummary>& objects) {
-    std::string changes;
+  Result<ObjectRecords> BuildObjectRecords(const ClusterMap& map, const std::vector<ObjectSummary>& objects) {
+    ObjectRecords records;
     for (const ObjectSummary& summary : objects) {
-      const ObjectId& object = summary.object;
+      const Result<BackupObjectRecord> record = object_recorder_->BuildRecord(summary, [&](uint64_t offset) {
+        return ListObjectExtents(*loop_, *transport_, map, summary.object, offset);
+      });
+      if (!record) return ForwardError(record);
+      records.emplace_back(summary.object, *record);
+    }
+    return records;
+  }
+
+  Result<void> WriteObjectRecords(FILE* file, const ObjectRecords& records) {
+    std::string changes;
+    for (const auto& [object, record] : records) {
       AppendChange(MakeKey(Table::kBackupObject, object.file, backup_id_, object.segment, object.group),
-                   Encode(BuildBackupObjectRecord(summary)), changes);
+                   Encode(record), changes);
       if (changes.size() >= kMiB) FAIRFS_RETURN_IF_ERROR(WriteFrame(file, std::exchange(changes, {}), path_));
     }
     return changes.empty() ? Result<void>() : WriteFrame(file, changes, path_);
@@ -206,13 +223,16 @@ class BackupWriter {
     TimePoint progress_time = loop_->GetTime();
     for (size_t index = 0; status && index < status->map.groups.size();) {
       const GroupInfo& group = status->map.groups[index];
-      if (const auto objects = ListObjectsWithData(*loop_, *transport_, status->map, group)) {
+      const auto objects = ListObjectsWithData(*loop_, *transport_, status->map, group);
+      Result<ObjectRecords> records = objects ? Result<ObjectRecords>() : ForwardError(objects);
+      if (objects && object_file != nullptr) records = BuildObjectRecords(status->map, *objects);
+      if (records) {
         for (const ObjectSummary& summary : *objects) digests[summary.object.file.value].AddObject(summary);
-        if (object_file != nullptr) FAIRFS_RETURN_IF_ERROR(WriteObjectRecords(object_file, *objects));
+        if (object_file != nullptr) FAIRFS_RETURN_IF_ERROR(WriteObjectRecords(object_file, *records));
         ++index;
         progress_time = loop_->GetTime();
       } else if (IsDetached(group) || loop_->GetTime() - progress_time > kGroupRetryTimeout) {
-        return ForwardError(objects);
+        return ForwardError(records);
       } else {
         std::this_thread::sleep_for(kRetryDelay);
         status = FetchStatus();
@@ -272,6 +292,7 @@ class BackupWriter {
   const std::unique_ptr<Transport> transport_;
   const uint64_t backup_id_ = loop_->GenerateRandom();
   LeaderClient leader_;
+  std::optional<BackupObjectRecorder> object_recorder_;
   Result<DataDigests> earlier_digests_;  // From before the snapshot.
   Result<DataDigests> later_digests_;
   bool has_stat_timed_out_ = false;

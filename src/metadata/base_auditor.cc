@@ -18,6 +18,10 @@ constexpr Duration kQueryTimeout = 2s;
 struct Candidate {
   BaseRecord base;
   const FoundBase* found = nullptr;  // Null for a base of the layout.
+  bool has_attempt = false;          // In the backup, so its evictions had not ended.
+
+  // Any other base may lack writes that the backup has.
+  bool IsAfterBackup() const { return found != nullptr && !has_attempt; }
 };
 
 template <typename Records>
@@ -52,12 +56,17 @@ bool IsAdoptable(const FoundBase& found, const SegmentBases& segment,
          ((HasOverlap(evictions, base.range) || HasOverlap(segment.bases, base.range)) && IsDecodable(found));
 }
 
-// For a base whose last eviction record may have been lost with its group. One from before the backup was
-// aborted, and may lack writes that the backup has.
-bool IsAdoptableWithoutRecord(const FoundBase& found, const FileAttributes& attributes) {
-  const std::optional<WallTime>& time = found.description.base.modification_time;
+// For a base whose last eviction record may have been lost with its group. One whose attempt had ended before
+// the backup was aborted, and may lack writes that the backup has. The time is for a file that has awaited
+// its audit since an earlier restore.
+bool IsAdoptableWithoutRecord(Transaction& transaction, const Candidate& candidate,
+                              const FileAttributes& attributes) {
+  const std::optional<BaseId> last_backup_id = LoadCounters(transaction).last_backup_base_id;
+  const std::optional<WallTime>& time = candidate.base.modification_time;
   const bool is_marked_modified = attributes.modification_time == attributes.change_time;
-  return time && (*time >= attributes.modification_time || is_marked_modified) && IsDecodable(found);
+  const bool is_recent = (last_backup_id && candidate.base.id > *last_backup_id) ||
+                         (time && (*time >= attributes.modification_time || is_marked_modified));
+  return (candidate.has_attempt || is_recent) && IsDecodable(*candidate.found);
 }
 
 // Takes the candidates from the newest down, and skips those below an eviction record or a taken one.
@@ -97,18 +106,22 @@ std::vector<ByteRange> ListGroupRanges(const StripeMap& map, GroupId group, Byte
 }
 
 // Returns the most bytes that the object of `group` can have given to `bases` since the backup.
-uint64_t CountEvictableBytes(Transaction& transaction, SegmentId segment, const StripeMap& map, GroupId group,
+uint64_t CountEvictableBytes(const BackupObjectRecord& backup, const StripeMap& map, GroupId group,
                              const std::vector<Candidate>& bases) {
-  uint64_t byte_count = 0;
-  for (const auto& [base, found] : bases) {
-    // A committed base has an attempt until its evictions have ended.
-    if (found == nullptr && !transaction.Get<AttemptRecord>(MakeAttemptKey({segment, base.id}))) continue;
-    for (const ByteRange& data_range : base.data_ranges) {
+  uint64_t attempt_bytes = 0;
+  uint64_t later_bytes = 0;
+  for (const Candidate& candidate : bases) {
+    if (candidate.found == nullptr && !candidate.has_attempt) continue;
+    for (const ByteRange& data_range : candidate.base.data_ranges) {
       for (const ByteRange& range : ListGroupRanges(map, group, data_range))
-        byte_count += range.end - range.begin;
+        (candidate.has_attempt ? attempt_bytes : later_bytes) += range.end - range.begin;
     }
   }
-  return byte_count;
+  return std::min(attempt_bytes, backup.evictable_bytes) + later_bytes;
+}
+
+std::string MakeBackupObjectKey(const Inode& inode, uint32_t segment, GroupId group) {
+  return MakeKey(Table::kBackupObject, inode.GetId(), inode.backup_id.value_or(0), segment, group);
 }
 
 // Returns the first offset at which the objects may have had data on top of `base`.
@@ -125,22 +138,21 @@ void RecordLostOverwrites(Transaction& transaction, Inode& inode, const SegmentL
   if (!inode.backup_id) return;
   const StripeMap map(layout);
   for (const GroupId group : ListLayoutGroups(layout)) {
-    const std::string key =
-        MakeKey(Table::kBackupObject, inode.GetId(), *inode.backup_id, layout.index, group);
+    const std::string key = MakeBackupObjectKey(inode, layout.index, group);
     std::optional<BackupObjectRecord> backup = transaction.Get<BackupObjectRecord>(key);
     if (!backup || backup->data_bytes <= data_bytes.at(group)) continue;
     const uint64_t missing_bytes = std::exchange(backup->data_bytes, 0) - data_bytes.at(group);
     // A repeated audit cannot tell which bases this one has adopted.
     transaction.Put(key, *backup);
-    if (missing_bytes <= CountEvictableBytes(transaction, {inode.GetId(), layout.index}, map, group, bases))
-      continue;
+    if (missing_bytes <= CountEvictableBytes(*backup, map, group, bases)) continue;
     MarkModified(inode);
     ByteRange range = GetSegmentRange(layout.index, inode.segment_size);
     range.end = std::min(range.end, std::max(inode.attributes.size, backup->data_end));
     std::ranges::copy(ListGroupRanges(map, group, range), std::back_inserter(inode.lost_ranges));
-    for (auto& [base, found] : bases) {
-      const uint64_t offset = FindFirstOverwritable(base);
-      if (found == nullptr && offset < base.range.end) DistrustBase(base, offset);
+    for (Candidate& candidate : bases) {
+      const uint64_t offset = FindFirstOverwritable(candidate.base);
+      if (!candidate.IsAfterBackup() && offset < candidate.base.range.end)
+        DistrustBase(candidate.base, offset);
     }
   }
 }
@@ -209,19 +221,29 @@ Coroutine BaseAuditor::InspectObject(ObjectId object, const StripeMap& map, Obje
                   Callback<ListExtentsReply>(lifetime_.Guard(std::move(resume))));
     });
     if (!page) co_return done(ForwardError(page));
+    const Epoch first_intact_epoch = cluster_.committed_map().groups[object.group.value].first_intact_epoch;
+    if (is_in_layout) findings.generation = std::max(findings.generation, page->generation);
     for (const EvictionRecord& record : page->evictions) {
       if (is_in_layout) MergeEviction(findings.evictions, record);
     }
     for (const Extent& extent : page->extents) {
       // Bases begin and end at these bounds.
       const ByteRange range{AlignDown(extent.offset, kMaxStripeUnit), AlignUp(extent.end(), kMaxStripeUnit)};
-      if (is_in_layout) findings.extents.push_back(range);
+      if (is_in_layout && extent.version.epoch < first_intact_epoch) {
+        OldCopy& copy = findings.old_copies[object.group];
+        copy.extents.push_back(range);
+        copy.last_epoch = std::max(copy.last_epoch, extent.version.epoch);
+      } else if (is_in_layout) {
+        findings.extents.push_back(range);
+      }
       if (!extent.is_hole) data_bytes += extent.length;
       if (!extent.is_hole && map.GetGroup(extent.offset) != object.group)
         findings.moved_extents.push_back(range);
     }
     for (std::vector<ByteRange>* ranges : {&findings.extents, &findings.moved_extents})
       *ranges = MergeRanges(std::move(*ranges), /*max_gap=*/0, kMaxDataRangeCount);
+    if (const auto copy = findings.old_copies.find(object.group); copy != findings.old_copies.end())
+      copy->second.extents = MergeRanges(std::move(copy->second.extents), /*max_gap=*/0, kMaxDataRangeCount);
     offset = page->end;
   }
   done({});
@@ -230,6 +252,20 @@ Coroutine BaseAuditor::InspectObject(ObjectId object, const StripeMap& map, Obje
 bool BaseAuditor::HasCodeOfTable(const BaseRecord& base) const {
   const CodeSetTable* table = cluster_.map().FindCodeTable(base.sets.table);
   return table != nullptr && table->code == base.code;
+}
+
+bool BaseAuditor::MayHaveLostRecords(const SegmentLayout& layout, const SegmentAudit& audit,
+                                     const ObjectFindings& findings, const ChunkDescription& description,
+                                     bool is_attempt_in_backup) const {
+  if (audit.may_have_lost_object) return true;
+  if (audit.has_tombstone || (audit.has_lost_generation && description.generation < findings.generation))
+    return false;
+  // An old copy can have the size, and even the extents, that the object had at the backup. In the latter
+  // case it is at least as recent as an attempt of the backup.
+  return std::ranges::any_of(ListRangeGroups(layout, description.base.range), [&](GroupId group) {
+    return cluster_.map().groups[group.value].lost_version >= description.base.map_version &&
+           !(is_attempt_in_backup && audit.unchanged_groups.contains(group));
+  });
 }
 
 Result<AuditedBases> BaseAuditor::ApplyFindings(Transaction& transaction, Inode& inode, SegmentLayout layout,
@@ -242,16 +278,19 @@ Result<AuditedBases> BaseAuditor::ApplyFindings(Transaction& transaction, Inode&
   candidates.reserve(restored.bases.size());
   // A table gets another code only if the disks have no chunk of its committed bases.
   for (const BaseRecord& base : restored.bases) {
-    if (HasCodeOfTable(base)) candidates.push_back({base});
+    const std::string attempt_key = MakeAttemptKey({{file, layout.index}, base.id});
+    if (HasCodeOfTable(base))
+      candidates.push_back({base, nullptr, transaction.Get<AttemptRecord>(attempt_key).has_value()});
   }
   for (const FoundBase* found : chunks_.FindBases(file, layout.index)) {
     const BaseRecord& base = found->description.base;
     const BaseState state = GetBaseState(transaction, base.id);
-    if (base.id > floor && state != BaseState::kCommitted && state != BaseState::kDeleting &&
-        (IsAdoptable(*found, restored, findings.evictions) ||
-         (audit.may_have_lost_object && state == BaseState::kAbsent &&
-          IsAdoptableWithoutRecord(*found, inode.attributes))))
-      candidates.push_back({base, found});
+    if (base.id <= floor || state == BaseState::kCommitted || state == BaseState::kDeleting) continue;
+    Candidate candidate{base, found, state == BaseState::kWriting};
+    if (IsAdoptable(*found, restored, findings.evictions) ||
+        (MayHaveLostRecords(layout, audit, findings, found->description, candidate.has_attempt) &&
+         IsAdoptableWithoutRecord(transaction, candidate, inode.attributes)))
+      candidates.push_back(std::move(candidate));
   }
   std::vector<Candidate> selected = SelectBases(std::move(candidates), findings.evictions);
   for (const Candidate& candidate : selected) {
@@ -270,16 +309,35 @@ Result<AuditedBases> BaseAuditor::ApplyFindings(Transaction& transaction, Inode&
   for (const GroupId group : ListLayoutGroups(layout))
     lost_version = std::max(lost_version, cluster_.map().groups[group.value].lost_version);
   layout.bases = {GetLastBaseId(transaction)};
-  for (auto& [base, found] : selected) {
+  std::vector<ByteRange> extents = findings.extents;
+  std::vector<ByteRange> recent_extents =
+      findings.extents;  // Without the old copies that precede the backup.
+  for (const auto& [group, copy] : findings.old_copies) {
+    const auto backup = transaction.Get<BackupObjectRecord>(MakeBackupObjectKey(inode, layout.index, group));
+    std::ranges::copy(copy.extents, std::back_inserter(extents));
+    if (!audit.unchanged_groups.contains(group) && (!backup || copy.last_epoch >= backup->epoch))
+      std::ranges::copy(copy.extents, std::back_inserter(recent_extents));
+  }
+  // RecordLostOverwrites has then found each lost write that the backup has.
+  const bool are_byte_counts_exact = audit.may_have_lost_object && findings.old_copies.empty();
+  for (Candidate& candidate : selected) {
+    auto& [base, found, has_attempt] = candidate;
+    const bool is_file_unchanged = base.modification_time == inode.attributes.modification_time;
     // The objects need not show a write that has migrated, because eviction records expire.
-    if (found != nullptr && base.modification_time != inode.attributes.modification_time) MarkModified(inode);
+    if (found != nullptr && !is_file_unchanged) MarkModified(inode);
     if (found != nullptr) cluster_.AdoptChunks(PlanChunkAdoption(cluster_.map(), *found));
     AdoptBase(transaction, file, layout.index, base.id);
     // The disks refuse every client from before the restore, so the objects stay as empty as they are.
-    const uint64_t empty_end = FindFirstCovered(findings.extents, base.range);
-    // An adopted base follows the backup, and so does each write that a group may have lost on top of it.
-    if (base.retired_end == 0 && (found != nullptr || base.map_version > lost_version))
+    const uint64_t empty_end = FindFirstCovered(extents, base.range);
+    // A lost write on top of the base is given up only if it follows the backup.
+    const bool is_distrusted = base.map_version == 0;
+    const bool has_backup_writes =
+        has_attempt && !is_distrusted && (is_file_unchanged || are_byte_counts_exact);
+    if (candidate.IsAfterBackup()) {
+      base.retired_end = FindFirstCovered(recent_extents, base.range);
+    } else if (base.retired_end == 0 && (has_backup_writes || base.map_version > lost_version)) {
       base.retired_end = empty_end;
+    }
     if (empty_end < base.retired_end) base.reopenings.push_back({empty_end, cluster_.map().version});
     // The units of the backup's own bases have not moved.
     const uint64_t moved_begin = FindFirstCovered(findings.moved_extents, base.range);

@@ -3,6 +3,7 @@
 
 #include "metadata/inodes.h"
 #include "metadata/restored_chunks.h"
+#include "metadata/vanished_bases.h"
 #include "protocol/migration.h"
 
 namespace fairfs {
@@ -17,6 +18,8 @@ struct SegmentAudit {
   bool is_migrated = true;           // The backup has a base, or an object has an eviction record.
   // An object has less data than at the backup, and no tombstone shows a deletion.
   bool may_have_lost_object = false;
+  bool has_tombstone = false;
+  std::set<GroupId> unchanged_groups;  // Their objects are the same as in the backup's snapshot.
 };
 
 struct AuditedBases {
@@ -42,13 +45,23 @@ class BaseAuditor {
   // groups are active.
   Coroutine AuditSegment(SegmentAudit audit, Callback<AuditedBases> done);
 
+  VanishedBases& vanished_bases() { return vanished_bases_; }
+
   // For a file that was deleted after the backup, possibly with writes on top of the bases of `layout`.
   static void DistrustBases(Transaction& transaction, Inode& inode, SegmentLayout layout);
 
  private:
+  // The extents of one object that are from before an accepted loss.
+  struct OldCopy {
+    std::vector<ByteRange> extents;  // Cover them.
+    Epoch last_epoch;
+  };
+
   struct ObjectFindings {
+    uint64_t generation = 0;                // The highest of the layout's objects.
     std::vector<EvictionRecord> evictions;  // Of all objects.
-    std::vector<ByteRange> extents;         // Cover those of the layout's objects, holes included.
+    std::map<GroupId, OldCopy> old_copies;  // Of the layout's objects.
+    std::vector<ByteRange> extents;         // Cover the others of the layout's objects, holes included.
     std::vector<ByteRange> moved_extents;   // Cover the data in groups to which the layout does not map it.
     std::map<GroupId, uint64_t> data_bytes;
   };
@@ -56,6 +69,10 @@ class BaseAuditor {
   Coroutine InspectObject(ObjectId object, const StripeMap& map, ObjectFindings& findings,
                           Callback<void> done);
   bool HasCodeOfTable(const BaseRecord& base) const;
+  // True if the base may have been committed although no surviving object has its eviction record.
+  bool MayHaveLostRecords(const SegmentLayout& layout, const SegmentAudit& audit,
+                          const ObjectFindings& findings, const ChunkDescription& description,
+                          bool is_attempt_in_backup) const;
   Result<AuditedBases> ApplyFindings(Transaction& transaction, Inode& inode, SegmentLayout layout,
                                      const SegmentAudit& audit, const ObjectFindings& findings);
 
@@ -63,6 +80,7 @@ class BaseAuditor {
   Transport& transport_;
   ClusterState& cluster_;
   RestoredChunks chunks_;
+  VanishedBases vanished_bases_{state_, cluster_, chunks_};
   Lifetime lifetime_;
 };
 

@@ -2,10 +2,14 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <map>
 
 #include "metadata/schema.h"
 #include "protocol/cluster_map.h"
 #include "protocol/storage_messages.h"
+#include "replication/peer_messages.h"
 #include "rpc/blocking_call.h"
 
 namespace fairfs {
@@ -26,10 +30,29 @@ struct DataDigest {
 // By inode number. A file without data has no entry.
 using DataDigests = absl::flat_hash_map<uint64_t, DataDigest>;
 
-BackupObjectRecord BuildBackupObjectRecord(const ObjectSummary& summary);
+// Builds the BackupObjectRecords of one snapshot.
+class BackupObjectRecorder {
+ public:
+  using ExtentLister = absl::FunctionRef<Result<ListExtentsReply>(uint64_t offset)>;
+
+  // `earlier_map` is from before the snapshot.
+  explicit BackupObjectRecorder(ClusterMap earlier_map) : earlier_map_(std::move(earlier_map)) {}
+
+  // Call this for each entry of the snapshot, before BuildRecord.
+  void AddSnapshotEntry(std::string_view key, std::string_view value);
+  // Lists the object's extents only if the snapshot has an attempt that can evict them.
+  Result<BackupObjectRecord> BuildRecord(const ObjectSummary& summary, ExtentLister list_extents) const;
+
+ private:
+  ClusterMap earlier_map_;
+  std::map<ObjectId, std::vector<EvictionRecord>> pending_evictions_;
+};
 
 // Lists the objects of `group` that have data or are damaged. Runs `loop`.
 Result<std::vector<ObjectSummary>> ListObjectsWithData(EventLoop& loop, Transport& transport,
                                                        const ClusterMap& map, const GroupInfo& group);
+// Lists one page of the extents of `object`. Runs `loop`.
+Result<ListExtentsReply> ListObjectExtents(EventLoop& loop, Transport& transport, const ClusterMap& map,
+                                           const ObjectId& object, uint64_t offset);
 
 }  // namespace fairfs

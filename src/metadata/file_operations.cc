@@ -124,7 +124,45 @@ Result<void> CheckAttached(const Operation& operation) {
   return MakeError(ErrorCode::kUnavailable, "the restored cluster awaits `fairfs metadata attach`");
 }
 
-// Performs step 1 of a truncation (docs/architecture.md), unless no data can lie past `size`.
+// True if an accepted loss may have kept a copy from before a truncation, with data past the exact size.
+bool MayHaveOldDataPastSize(Operation& operation, const Inode& inode) {
+  if (inode.generation == 0 || !inode.IsSizeExact()) return false;
+  const auto has_later_loss = [&](GroupId id) {
+    const GroupInfo* group = operation.cluster.map().FindGroup(id);
+    return group != nullptr && group->lost_version != 0 && group->lost_version >= inode.trimmed_map_version;
+  };
+  const std::vector<SegmentLayout> segments =
+      LoadSegments(operation.transaction, inode, GetSegmentIndex(inode.attributes.size, inode.segment_size),
+                   uint64_t{1} << 32, kMaxSegmentsPerRequest, ScanOrder::kAscending);
+  return std::ranges::any_of(segments, [&](const SegmentLayout& layout) {
+    return std::ranges::any_of(ListLayoutGroups(layout), has_later_loss);
+  });
+}
+
+// Performs step 1 of a truncation (docs/architecture.md). The caller stores `inode`.
+void StartTruncation(Operation& operation, Inode& inode, uint64_t size, std::optional<uint64_t> old_size) {
+  inode.generation = inode.GetNextGeneration();
+  inode.is_truncating = true;
+  // It is fenced, and a handle writes in the new generation only once a leader has confirmed it there.
+  inode.has_lost_writer = false;
+  ClipAppends(operation.transaction, inode, size);
+  operation.transaction.Put(
+      MakeKey(Table::kTruncation, inode.GetId()),
+      TruncationRecord{
+          .size = size, .generation = inode.generation, .job = operation.job, .old_size = old_size});
+  operation.awaited_truncation = Truncation{inode.GetId(), inode.generation};
+}
+
+// Call this before the file can grow or its size can become inexact, either of which would expose such data.
+// Also removes the data from `max_size` on if it starts a truncation, and returns whether it has.
+bool TrimOldData(Operation& operation, Inode& inode, uint64_t max_size = kMaxFileSize) {
+  if (!MayHaveOldDataPastSize(operation, inode)) return false;
+  inode.trimmed_map_version = operation.cluster.map().version;
+  StartTruncation(operation, inode, std::min(max_size, inode.attributes.size), /*old_size=*/std::nullopt);
+  return true;
+}
+
+// Starts a truncation, unless no data can lie past `size`.
 Result<void> SetSize(Operation& operation, Inode& inode, uint64_t size, uint64_t known_size = 0) {
   Transaction& transaction = operation.transaction;
   if (size != 0) FAIRFS_RETURN_IF_ERROR(WaitForAudit(operation, inode));
@@ -142,25 +180,15 @@ Result<void> SetSize(Operation& operation, Inode& inode, uint64_t size, uint64_t
   if (inode.is_truncating) {
     // Nothing can extend the file during a truncation, so requests for the same size share one.
     if (inode.attributes.size != size) return operation.WaitForTruncation(inode);
-  } else if (!inode.IsSizeExact() || size < inode.attributes.size) {
-    inode.generation = inode.GetNextGeneration();
-    inode.is_truncating = true;
-    // It is fenced, and a handle writes in the new generation only once a leader has confirmed it there.
-    inode.has_lost_writer = false;
-    ClipAppends(transaction, inode, size);
-    transaction.Put(
-        MakeKey(Table::kTruncation, inode.GetId()),
-        TruncationRecord{.size = size,
-                         .generation = inode.generation,
-                         .job = operation.job,
-                         .old_size = is_idle ? std::optional(inode.attributes.size) : std::nullopt});
+    operation.awaited_truncation = Truncation{inode.GetId(), inode.generation};
+  } else if (!TrimOldData(operation, inode, size) && (!inode.IsSizeExact() || size < inode.attributes.size)) {
+    StartTruncation(operation, inode, size, is_idle ? std::optional(inode.attributes.size) : std::nullopt);
   }
   if (is_growing) FAIRFS_RETURN_IF_ERROR(RaiseCharge(transaction, inode, size));
   SetChargedBytes(transaction, inode, size);
   inode.attributes.size = size;
   if (size == 0) ++inode.zero_truncation_count;
   MarkModified(operation, inode, transaction.time());
-  if (inode.is_truncating) operation.awaited_truncation = Truncation{inode.GetId(), inode.generation};
   return {};
 }
 
@@ -260,6 +288,7 @@ Result<Inode> OpenExistingFile(Operation& operation, Inode&& inode, const OpenRe
   FAIRFS_RETURN_IF_ERROR(request.truncate ? SetSize(operation, inode, 0)
                                           : operation.WaitForTruncation(inode));
   FAIRFS_RETURN_IF_ERROR(WaitForAudit(operation, inode));
+  if (request.is_writable) TrimOldData(operation, inode);
   return std::move(inode);
 }
 
@@ -364,11 +393,12 @@ Result<OpenReply> Execute(Operation& operation, const OpenRequest& request) {
                           shared_handles.sessions().AllowUnloggedHandles(transaction, id.client);
   if (!operation.is_unlogged) StoreHandle(operation, request, *inode, handle);
 
-  inode->is_truncating = false;  // The reply describes the state after the truncation.
+  // The reply describes the state after the truncation.
+  const bool has_truncation = std::exchange(inode->is_truncating, false) || request.truncate;
   std::vector<SegmentLayout> segments;
-  const uint32_t count = request.truncate ? 1 : CountOpenReplySegments(*inode);
+  const uint32_t count = has_truncation ? 1 : CountOpenReplySegments(*inode);
   // The truncation has yet to remove the bases.
-  if (!request.truncate || !inode->MayHaveEvictions())
+  if (!has_truncation || !inode->MayHaveEvictions())
     segments = LoadSegments(transaction, *inode, 0, count, count, ScanOrder::kAscending);
   return OpenReply{
       .handle = id.sequence,
@@ -446,6 +476,7 @@ Result<TruncateReply> Execute(Operation& operation, const TruncateRequest& reque
           !HoldsAppendLock(operation.transaction, inode->GetId(), operation.context.id.client))
         return MakeError(ErrorCode::kWouldBlock, "file {} has an unfinished append", inode->GetId());
       FAIRFS_RETURN_IF_ERROR(RaiseCharge(operation.transaction, *inode, request.size));
+      TrimOldData(operation, *inode);
       inode->attributes.size = request.size;
       MarkModified(operation, *inode, operation.transaction.time());
     }

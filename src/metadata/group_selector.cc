@@ -23,6 +23,10 @@ constexpr uint64_t kMaxPinnedBytesWithUnregisteredServers = kMiB;
 constexpr uint64_t kMaxPinnedBytesWithLists = 4 * kMiB;
 constexpr uint64_t kMaxPinnedBytes = 8 * kMiB;
 
+// True if `group` may have an object of a segment that a restore or a truncation has removed. A new segment
+// would inherit its data.
+bool MayHoldUnlistedObjects(const GroupInfo& group) { return group.is_sealed || group.lost_version != 0; }
+
 }  // namespace
 
 GroupSelector::PairKey GroupSelector::MakePairKey(DiskId first, DiskId second, bool is_pinned,
@@ -56,7 +60,7 @@ void GroupSelector::UpdateIndex(const GroupInfo& group, int sign) {
     group_counts_[member.disk.value] += sign;
   }
   if (group.is_pinned) pinned_bytes_ += sign * std::ssize(Encode(group));
-  if (group.is_sealed || group.members.size() != 2) return;
+  if (MayHoldUnlistedObjects(group) || group.members.size() != 2) return;
   std::vector<GroupId>& groups = pairs_[MakePairKey(group.members[0].disk, group.members[1].disk,
                                                     group.is_pinned, group.allowed_servers)];
   if (sign > 0) {
@@ -109,7 +113,7 @@ std::vector<StripeTarget> GroupSelector::SelectExistingGroups(const ClusterMap& 
   };
   std::vector<StripeTarget> targets;
   for (const GroupInfo& group : map.groups) {
-    if (!group.allowed_servers.empty() && !group.is_sealed && IsMovable(map, group) &&
+    if (!group.allowed_servers.empty() && !MayHoldUnlistedObjects(group) && IsMovable(map, group) &&
         std::ranges::all_of(group.members, is_usable) &&
         std::ranges::includes(servers, group.allowed_servers)) {
       targets.push_back({group.id});

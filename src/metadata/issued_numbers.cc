@@ -69,6 +69,7 @@ Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view val
     case Table::kCounters:
       return UpdateRecord<Counters>(value, [&](Counters& counters) {
         counters.needs_audit = true;
+        counters.last_backup_base_id = counters.last_base_id;
         counters.are_code_tables_detached = true;
         return RaiseNumber(counters.first_epoch.value, now, kEpochsPerSecond);
       });

@@ -123,7 +123,8 @@ Result<ClusterStatus> Leader::Serve(Operation& operation, const GetClusterStatus
                        .segment_move_count = mover_.move_count(),
                        .stripes = cluster_.GetStripeHealth(),
                        .migration = migrations_.GetStatus(),
-                       .are_code_tables_detached = cluster_.are_code_tables_detached()};
+                       .are_code_tables_detached = cluster_.are_code_tables_detached(),
+                       .may_have_vanished_bases = auditor_.MayHaveVanishedBases()};
 }
 
 }  // namespace fairfs

@@ -61,13 +61,22 @@ RestoreAuditor::RestoreAuditor(SpeculativeState& state, Transport& transport, Cl
   if (!LoadCounters(transaction).needs_audit) return;
   bases_ = std::make_unique<BaseAuditor>(state, transport, cluster);
   unscanned_inodes_ = MakePrefixRange(MakeKey(Table::kInode));
-  lifetime_.SchedulePeriodically(state_.executor(), kStepInterval,
-                                 [this] { unerased_backup_objects_ ? EraseBackupObjects() : AdvancePass(); });
+  lifetime_.SchedulePeriodically(state_.executor(), kStepInterval, [this] { RunStep(); });
 }
 
 RestoreAuditor::~RestoreAuditor() = default;
 
 bool RestoreAuditor::MayBeginAttempts() const { return !bases_ || bases_->has_adopted_tables(); }
+
+bool RestoreAuditor::MayHaveVanishedBases() const { return bases_ && !bases_->vanished_bases().IsComplete(); }
+
+void RestoreAuditor::RunStep() {
+  VanishedBases& vanished_bases = bases_->vanished_bases();
+  vanished_bases.AdvanceScan();
+  if (!unerased_backup_objects_) return AdvancePass();
+  if (trimmer_.IsLogFull()) return;
+  vanished_bases.IsComplete() ? EraseBackupObjects() : vanished_bases.AdvanceRecording();
+}
 
 void RestoreAuditor::AdvancePass() {
   const TimePoint now = state_.executor().GetTime();
@@ -96,7 +105,6 @@ void RestoreAuditor::AdvancePass() {
 }
 
 void RestoreAuditor::EraseBackupObjects() {
-  if (trimmer_.IsLogFull()) return;
   Transaction transaction(state_);
   const std::vector<KeyValue> page = transaction.ScanValues(*unerased_backup_objects_, kErasuresPerStep);
   for (const KeyValue& entry : page) transaction.Erase(entry.key);
@@ -190,7 +198,7 @@ void RestoreAuditor::ContinueAudit(FileId file) {
       if (!reply) return done(ForwardError(reply));
       if (lacks_witness && reply->is_absent && HasUnitBelowSize(shared->first, layout, object.group))
         audits_.at(file).lost_ranges.push_back(GetSegmentRange(layout.index, shared->first.segment_size));
-      RecordObject(shared->first, layout, *reply, backup, audits_.at(file));
+      RecordObject(shared->first, layout, object.group, *reply, backup, audits_.at(file));
       done({});
     };
     QueryObject(object, std::max(shared->first.generation, layout.generation),
@@ -213,7 +221,8 @@ void RestoreAuditor::AuditBases(FileId file, Callback<void> done) {
   for (const auto& [index, segment] : std::exchange(audits_.at(file).step_segments, {})) {
     if (!bases_) {
       audits_.at(file).has_deleted_object |= segment.missing_data_end != 0;
-    } else if (segment.has_bases || segment.has_evictions || segment.missing_data_end != 0) {
+    } else if (segment.has_bases || segment.has_evictions || segment.has_lost_epoch ||
+               segment.missing_data_end != 0) {
       segments.emplace_back(index, segment);
     }
   }
@@ -223,7 +232,8 @@ void RestoreAuditor::AuditBases(FileId file, Callback<void> done) {
     const bool may_have_lost_object =
         segment.has_byte_counts && !segment.has_lost_generation && !audits_.at(file).has_tombstone;
     bases_->AuditSegment({file, index, audits_.at(file).generation.value_or(0), segment.has_lost_generation,
-                          segment.has_bases || segment.has_evictions, may_have_lost_object},
+                          segment.has_bases || segment.has_evictions, may_have_lost_object,
+                          audits_.at(file).has_tombstone, segment.unchanged_groups},
                          [this, file, segment = segment, may_have_lost_object,
                           next = std::move(next)](const Result<AuditedBases>& bases) mutable {
                            if (!bases) return next(ForwardError(bases));
@@ -251,8 +261,9 @@ void RestoreAuditor::QueryObject(const ObjectId& object, uint64_t generation, Ca
   QueryDataEnd(transport_, lifetime_, map, object, generation, std::move(done));
 }
 
-void RestoreAuditor::RecordObject(const Inode& inode, const SegmentLayout& layout, const DataEndReply& reply,
-                                  const BackupObjectRecord& backup, Audit& audit) {
+void RestoreAuditor::RecordObject(const Inode& inode, const SegmentLayout& layout, GroupId group,
+                                  const DataEndReply& reply, const BackupObjectRecord& backup,
+                                  Audit& audit) const {
   const std::vector<GenerationRange>& restores = inode.lost_generations;
   const bool is_lost = IsGenerationLost(reply.generation, layout, restores);
   // The backup's unfinished truncation may have removed all of its data, or a deletion the remainder.
@@ -277,6 +288,10 @@ void RestoreAuditor::RecordObject(const Inode& inode, const SegmentLayout& layou
   audit.digest += digest;
   segment.has_lost_generation |= is_lost;
   segment.has_evictions |= reply.has_evictions;
+  segment.has_lost_epoch |= cluster_.committed_map().groups[group.value].lost_version != 0;
+  // Without the inode's digest, the record may include writes that followed the snapshot.
+  if (inode.backup_digest.value_or(0) != 0 && backup.digest == reply.digest)
+    segment.unchanged_groups.insert(group);
   // A later truncation or mark creates objects too. A truncation resets the data end of evicted data.
   audit.has_object |= reply.data_end != 0 || reply.has_evictions ||
                       (!reply.is_absent && !is_lost && !inode.has_restored_truncation);

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "metadata/cluster_state.h"
 #include "metadata/log_trimmer.h"
@@ -29,6 +30,8 @@ class RestoreAuditor {
 
   // False until the code tables have the sets of the chunks that the backup lacks.
   bool MayBeginAttempts() const;
+  // True while the code sets may not show a restored base that has lost all of its chunks.
+  bool MayHaveVanishedBases() const;
   // Has no effect if the audit of `file` is in progress.
   void StartAudit(FileId file);
 
@@ -37,6 +40,8 @@ class RestoreAuditor {
     bool has_lost_generation = false;
     bool has_bases = false;  // In the backup.
     bool has_evictions = false;
+    bool has_lost_epoch = false;  // A group has an accepted loss, which may have included eviction records.
+    std::set<GroupId> unchanged_groups;  // See SegmentAudit.
     // The highest data end in the backup of an object that now has a lower one. It was deleted, unless its
     // eviction records have expired or were lost with their group.
     uint64_t missing_data_end = 0;
@@ -62,6 +67,7 @@ class RestoreAuditor {
     std::map<uint32_t, MigratedSegment> step_segments;  // By index. Those whose bases are yet to be audited.
   };
 
+  void RunStep();
   // Starts the audits of one page of inodes.
   void AdvancePass();
   // Erases one page of Table::kBackupObject. After the last, clears Counters::needs_audit.
@@ -69,8 +75,8 @@ class RestoreAuditor {
   void ContinueAudit(FileId file);
   void AuditBases(FileId file, Callback<void> done);
   void QueryObject(const ObjectId& object, uint64_t generation, Callback<DataEndReply> done);
-  static void RecordObject(const Inode& inode, const SegmentLayout& layout, const DataEndReply& reply,
-                           const BackupObjectRecord& backup, Audit& audit);
+  void RecordObject(const Inode& inode, const SegmentLayout& layout, GroupId group, const DataEndReply& reply,
+                    const BackupObjectRecord& backup, Audit& audit) const;
   static void ApplyAudit(Transaction& transaction, Inode& inode, Audit audit);
   void EndAudit(FileId file);
 

@@ -188,6 +188,8 @@ struct Inode {
   std::optional<TrashState> trash;
   bool has_shared_handle = false;     // It counts in `handle_count`. See SharedHandleTable.
   uint64_t truncated_base_bytes = 0;  // Its bases store them past their ends, so its quotas count them too.
+  // Of the map, when the objects were last truncated because an accepted loss may have undone a truncation.
+  uint64_t trimmed_map_version = 0;
 
   // A restore may have lost its bases.
   bool MayHaveEvictions() const { return has_bases || !lost_generations.empty(); }
@@ -244,6 +246,8 @@ struct BackupObjectRecord {
   uint64_t digest = 0;
   std::optional<uint64_t> extent_digest;  // See ObjectSummary. Absent before format 6.
   uint64_t data_bytes = 0;                // Zero once the audit has accounted for those that are missing.
+  uint64_t evictable_bytes = 0;           // Of `data_bytes`, those that the snapshot's attempts can evict.
+  Epoch epoch;                            // Of its group, before the snapshot.
 };
 
 struct Counters {
@@ -272,6 +276,8 @@ struct Counters {
   // From a restore until the disks' chunks are listed: the code tables do not say where chunks are.
   bool are_code_tables_detached = false;
   uint64_t lost_writer_cursor = 0;  // Files from this id on may be missing in Table::kLostWriter.
+  // `last_base_id` of the backup that was restored last. A higher base has every write of that backup.
+  std::optional<BaseId> last_backup_base_id;
 };
 
 struct BaseLocation {

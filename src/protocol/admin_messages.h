@@ -122,6 +122,9 @@ struct ClusterStatus {
   MigrationStatus migration;
   // A restore has not listed the disks' chunks yet, so the code tables and `stripes` omit them.
   bool are_code_tables_detached = false;
+  // Restored bases may have lost all of their chunks, which `stripes` omits until the restore's audit has
+  // ended.
+  bool may_have_vanished_bases = false;
 };
 
 struct GetClusterStatusRequest {

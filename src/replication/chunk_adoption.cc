@@ -232,4 +232,15 @@ ClusterMapUpdate PlanChunkAdoption(const ClusterMap& map, const FoundBase& found
   return {.code_tables = editor.TakeUpdates()};
 }
 
+ClusterMapUpdate PlanChunkLoss(const ClusterMap& map, const std::set<MemberId>& members) {
+  CodeTableEditor editor(map);
+  for (const MemberId id : members) {
+    if (editor.FindMember(id) == nullptr) continue;
+    editor.InvalidateMember(id).has_lost_chunks = true;
+    // A restore leaves a table without any chunk unused, and no disk audits the sets of such a table.
+    editor.EditHeader(id.set.table).is_used = true;
+  }
+  return {.code_tables = editor.TakeUpdates()};
+}
+
 }  // namespace fairfs

@@ -49,4 +49,7 @@ ClusterMapUpdate PlanTableAdoption(const ClusterMap& map, const ChunkInventory& 
 // Requires PlanTableAdoption.
 ClusterMapUpdate PlanChunkAdoption(const ClusterMap& map, const FoundBase& found);
 
+// Returns the changes after which `members` compare their chunks with the leader's list of committed bases.
+ClusterMapUpdate PlanChunkLoss(const ClusterMap& map, const std::set<MemberId>& members);
+
 }  // namespace fairfs

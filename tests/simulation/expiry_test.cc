@@ -1,7 +1,6 @@
 // The expiry of eviction records, and each request that such a record had fenced. See journal/expiry.md.
 #include <gtest/gtest-spi.h>
 
-#include "metadata/data_digests.h"
 #include "protocol/eviction_messages.h"
 #include "replication/peer_messages.h"
 #include "simulation/migrated_file_fixture.h"
@@ -49,29 +48,6 @@ class ExpiryTest : public MigratedFileFixture {
       ASSERT_OK(Write(file, offset, MakeData(100, seed)));
       data_.replace(offset, 100, MakeData(100, seed));
     }
-  }
-
-  // With the digests and the data ends that `fairfs metadata backup` adds.
-  MemoryStoreImage BackUp() {
-    constexpr uint64_t kBackupId = 1;
-    RunFor(6s);  // Flushes the store.
-    MemoryStoreImage backup = cluster_->FindLeader()->image();
-    const FileId file = ListSegments("file").value().capability.file;
-    std::string& value = backup.at(MakeKey(Table::kInode, file));
-    Inode inode = Decode<Inode>(value).value();
-    inode.backup_id = kBackupId;
-    inode.backup_digest = 0;
-    const ClusterMap map = cluster_->WaitUntilSettled().value().map;
-    for (const GroupInfo& group : map.groups) {
-      const auto objects = cluster_->ListObjects(map, group, group.members.front().disk);
-      for (const ObjectSummary& summary : objects.value()) {
-        *inode.backup_digest += summary.digest;
-        backup[MakeKey(Table::kBackupObject, file, kBackupId, summary.object.segment, group.id)] =
-            Encode(BuildBackupObjectRecord(summary));
-      }
-    }
-    value = Encode(inode);
-    return backup;
   }
 
   void WipeMembers(const ClusterMap& map, const GroupInfo& group) {
@@ -274,9 +250,9 @@ TEST_F(ExpiryTest, InterruptedExpiryIsRepeated) {
 }
 
 TEST_F(ExpiryTest, BackupsFromBeforeAndAfterTheExpiryGiveTheDataBack) {
-  const MemoryStoreImage early_backup = BackUp();
+  const MemoryStoreImage early_backup = BackUpWithDigests();
   MigrateAndExpire();
-  const MemoryStoreImage late_backup = BackUp();
+  const MemoryStoreImage late_backup = BackUpWithDigests();
   const WallTime modification_time = GetModificationTime();
   for (const MemoryStoreImage* backup : {&late_backup, &early_backup}) {
     RestoreAndExpectContents(*backup);
@@ -292,7 +268,7 @@ TEST_F(ExpiryTest, ExpiryAfterTheBackupKeepsTheModificationTime) {
   const File file = Open(AddUser());
   OverwriteUnits(file, 2);
   Close(file);
-  const MemoryStoreImage backup = BackUp();
+  const MemoryStoreImage backup = BackUpWithDigests();
   const WallTime modification_time = GetModificationTime();
   dropped_type_.reset();
   RunFor(5 * kExpiryInterval);
@@ -308,7 +284,7 @@ TEST_F(ExpiryTest, MigrationOfAnAppendAfterTheBackupKeepsTheModificationTime) {
   ASSERT_OK(Write(file, data_.size(), MakeData(2 * kMiB, 2)));
   data_ += MakeData(2 * kMiB, 2);
   Close(file);
-  const MemoryStoreImage backup = BackUp();
+  const MemoryStoreImage backup = BackUpWithDigests();
   const WallTime modification_time = GetModificationTime();
   Migrate();
   RestoreAndExpectContents(backup);
@@ -325,7 +301,7 @@ TEST_F(ExpiryTest, MigratedWriteBelowABaseChangesTheModificationTime) {
     ASSERT_OK(Write(file, base_offset, unit));
     Migrate();
     Close(file);
-    const MemoryStoreImage backup = BackUp();
+    const MemoryStoreImage backup = BackUpWithDigests();
     const WallTime modification_time = GetModificationTime();
     const std::string key =
         MakeKey(Table::kSegment, ListSegments("file").value().capability.file, uint64_t{1});
@@ -350,7 +326,7 @@ TEST_F(ExpiryTest, OverwriteThatWasLostWithItsGroupGivesAnError) {
   const File writer = Open(AddUser());
   OverwriteUnits(writer, 2);
   Close(writer);
-  const MemoryStoreImage backup = BackUp();
+  const MemoryStoreImage backup = BackUpWithDigests();
   const ClusterMap map = cluster_->GetStatus().value().map;
   const auto group = std::ranges::find_if(map.groups, [&](const GroupInfo& info) {
     const std::vector<ObjectSummary> objects =
@@ -374,7 +350,7 @@ TEST_F(ExpiryTest, OverwriteThatWasLostWithItsGroupGivesAnError) {
 
 TEST_F(ExpiryTest, FileThatWasDeletedAfterTheBackupGivesAnError) {
   MigrateAndExpire();
-  const MemoryStoreImage backup = BackUp();
+  const MemoryStoreImage backup = BackUpWithDigests();
   ASSERT_OK(Wait<RemoveReply>([&](auto done) {
     AddUser().core.CallMetadata(RemoveRequest{.path = {.path = "file"}}, {}, std::move(done));
   }));
@@ -385,13 +361,37 @@ TEST_F(ExpiryTest, FileThatWasDeletedAfterTheBackupGivesAnError) {
   EXPECT_ERROR(Read(Open(AddUser(), /*is_writable=*/false), kMiB, 1000), ErrorCode::kCorrupt);
 }
 
+TEST_F(ExpiryTest, RestoredBaseWithoutAnyChunkCountsAsLostUntilItsFileIsDeleted) {
+  const auto remove_file = [&] {
+    ASSERT_OK(Wait<RemoveReply>([&](auto done) {
+      AddUser().core.CallMetadata(RemoveRequest{.path = {.path = "file"}}, {}, std::move(done));
+    }));
+    RunFor(30s);
+  };
+  Migrate();
+  const MemoryStoreImage backup = BackUpWithDigests();
+  remove_file();
+  users_.clear();
+  ASSERT_OK(cluster_->RestoreMetadata(backup));
+  for (int count = 0; count < 200; ++count, RunFor(100ms)) {
+    const ClusterStatus status = cluster_->GetStatus().value();
+    ASSERT_TRUE(status.may_have_vanished_bases || status.stripes.lost_count != 0) << count;
+  }
+  RunFor(2min);
+  EXPECT_FALSE(cluster_->GetStatus().value().may_have_vanished_bases);
+  EXPECT_GE(cluster_->GetStatus().value().stripes.lost_count, kSegmentCount);
+  remove_file();
+  RunFor(2min);
+  EXPECT_EQ(cluster_->GetStatus().value().stripes.lost_count, 0);
+}
+
 TEST_F(ExpiryTest, RestoreFindsBasesWithoutTheGroupsThatKeepTheirRecords) {
   for (const bool is_backup_later : {false, true}) {
     SCOPED_TRACE(fmt::format("is_backup_later = {}", is_backup_later));
     SetUp();
-    MemoryStoreImage backup = BackUp();
+    MemoryStoreImage backup = BackUpWithDigests();
     MigrateAndExpire();
-    if (is_backup_later) backup = BackUp();
+    if (is_backup_later) backup = BackUpWithDigests();
     const WallTime modification_time = GetModificationTime();
     const ClusterMap map = cluster_->GetStatus().value().map;
     std::vector<GroupInfo> groups = map.groups;

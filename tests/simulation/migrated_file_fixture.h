@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/test_support.h"
+#include "metadata/data_digests.h"
 #include "protocol/migration_messages.h"
 #include "simulation/planted_bugs.h"
 
@@ -134,6 +135,36 @@ class MigratedFileFixture : public testing::Test {
             << (reply ? "incomplete" : reply.error().message);
       }
     }
+  }
+
+  // With the digests and the object records that `fairfs metadata backup` adds, if "file" is the only file.
+  MemoryStoreImage BackUpWithDigests() {
+    constexpr uint64_t kBackupId = 1;
+    RunFor(6s);  // Flushes the store.
+    MemoryStoreImage backup = cluster_->FindLeader()->image();
+    const FileId file = ListSegments("file").value().capability.file;
+    std::string& value = backup.at(MakeKey(Table::kInode, file));
+    Inode inode = Decode<Inode>(value).value();
+    inode.backup_id = kBackupId;
+    inode.backup_digest = 0;
+    const ClusterMap map = cluster_->GetStatus().value().map;
+    BackupObjectRecorder recorder(map);
+    for (const auto& [key, entry] : backup) recorder.AddSnapshotEntry(key, entry);
+    for (const GroupInfo& group : map.groups) {
+      const DiskInfo& disk = map.disks[group.members.front().disk.value];
+      const auto objects = cluster_->ListObjects(map, group, disk.id);
+      for (const ObjectSummary& summary : objects.value()) {
+        const auto list_extents = [&](uint64_t offset) {
+          return cluster_->CallServer(
+              disk.address, ListExtentsRequest{{disk.id, group.id, group.epoch}, summary.object, offset});
+        };
+        *inode.backup_digest += summary.digest;
+        backup[MakeKey(Table::kBackupObject, file, kBackupId, summary.object.segment, group.id)] =
+            Encode(recorder.BuildRecord(summary, list_extents).value());
+      }
+    }
+    value = Encode(inode);
+    return backup;
   }
 
   // Of one member of each group.

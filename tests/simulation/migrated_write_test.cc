@@ -452,6 +452,52 @@ TEST_F(LostGroupTest, OldCopyOfAReopenedBaseGivesAnErrorAndDoesNotMigrate) {
   EXPECT_ERROR(Read(reader, 100, 4), ErrorCode::kCorrupt);
 }
 
+TEST_F(LostGroupTest, OldCopyDoesNotUndoTheTruncationOfAClosedFile) {
+  constexpr uint64_t kSize = kMiB + 100;
+  for (const bool grows_by_path : {false, true}) {
+    SCOPED_TRACE(fmt::format("grows_by_path = {}", grows_by_path));
+    SetUp();
+    LoseGroupExceptForOldCopy(
+        [&] {
+          const File writer = Open(AddUser());
+          Truncate(writer, kSize);
+          Close(writer);
+          Migrate();
+        },
+        2 * kMiB);
+    std::string expected = data_.substr(0, kSize);
+    if (grows_by_path) {
+      expected.resize(data_.size());
+      ASSERT_OK(Wait<TruncateReply>([&](auto done) {
+        AddUser().core.CallMetadata(TruncateRequest{.path = {.path = "file"}, .size = expected.size()}, {},
+                                    std::move(done));
+      }));
+    }
+    const File writer = Open(AddUser());
+    EXPECT_EQ(GetSize(writer), expected.size());
+    ASSERT_OK(Write(writer, data_.size(), "end"));
+    expected.resize(data_.size());
+    ExpectContents(writer, expected + "end");
+  }
+}
+
+TEST_F(LostGroupTest, NewSegmentDoesNotInheritTheOldCopyOfARemovedOne) {
+  LoseGroupExceptForOldCopy(
+      [&] {
+        const File writer = Open(AddUser());
+        Truncate(writer, 0);
+        Close(writer);
+      },
+      2 * kMiB);
+  const GroupId lost_group = groups_.at(2 * kMiB);
+  const File writer = Open(AddUser());
+  for (int count = 0; count < 20; ++count) {
+    Truncate(writer, 0);
+    ASSERT_OK(Write(writer, kMiB, data_));
+    for (const auto& [offset, group] : groups_) ASSERT_TRUE(offset == 0 || group != lost_group) << offset;
+  }
+}
+
 class LostGroupRestoreTest : public LostGroupTest {
  protected:
   void MigrateNewVersion() {
@@ -502,6 +548,60 @@ TEST_F(LostGroupRestoreTest, OldCopyDoesNotHideABaseFromAfterTheBackup) {
   EXPECT_ERROR(Read(reader, 2 * kMiB, 4), ErrorCode::kCorrupt);
   EXPECT_EQ(Read(reader, 6 * kMiB, 4).value(), data_.substr(6 * kMiB, 4));
 }
+
+TEST_F(LostGroupRestoreTest, BaseFromAfterTheBackupOutlivesAnOldCopyOfTheSameSize) {
+  for (const bool has_writer : {false, true}) {
+    SCOPED_TRACE(fmt::format("has_writer = {}", has_writer));
+    SetUp();
+    LoseGroupExceptForOldCopy([&] {
+      data_ = MakeData(data_.size(), has_writer ? 3 : 2);
+      PutFile(data_);
+      backup_ = BackUpWithDigests();
+      if (has_writer) Open(AddUser());
+      Migrate();
+    });
+    Restore();
+    RunFor(3min);  // Unadopted chunks are collected.
+    ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+  }
+}
+
+// The backup has an attempt for segment 0 that is either uncommitted or yet to evict.
+class BackupDuringMigrationTest : public LostGroupRestoreTest,
+                                  public testing::WithParamInterface<MessageType> {
+ protected:
+  // `update` runs between the attempt's snapshot and the backup.
+  void RestoreAfterLoss(const std::function<void()>& update) {
+    dropped_type_ = GetParam();
+    const Capability capability = ListSegments("file").value().capability;
+    std::ignore = cluster_->CallServer(cluster_->storage_hosts()[0].GetAddress(),
+                                       MigrateSegmentRequest{{capability.file, 0}, 1, capability});
+    RunFor(2s);
+    update();
+    backup_ = BackUpWithDigests();
+    const auto attempt = backup_.lower_bound(MakeKey(Table::kAttempt));
+    ASSERT_EQ(GetTable(attempt->first), Table::kAttempt);
+    dropped_type_.reset();
+    RunFor(20s);
+    ASSERT_FALSE(cluster_->FindLeader()->image().contains(attempt->first));
+    DestroyGroup(0);
+    AcceptLoss();
+    Restore();
+  }
+};
+
+TEST_P(BackupDuringMigrationTest, LostOverwriteGivesAnError) {
+  RestoreAfterLoss([&] { PutFile("overwrite"); });
+  EXPECT_ERROR(Read(Open(AddUser(), /*is_writable=*/false), 0, 4), ErrorCode::kCorrupt);
+}
+
+TEST_P(BackupDuringMigrationTest, BaseWithoutOverwriteIsReadable) {
+  RestoreAfterLoss([] {});
+  EXPECT_TRUE(Read(Open(AddUser(), /*is_writable=*/false), 0, kMiB) == data_.substr(0, kMiB));
+}
+
+INSTANTIATE_TEST_SUITE_P(DroppedType, BackupDuringMigrationTest,
+                         testing::Values(CommitAttemptRequest::kType, EvictExtentsRequest::kType));
 
 class LostGroupExpiryTest : public LostGroupTest {
  protected:

@@ -2,7 +2,10 @@
 
 Server 5 goes down with the whole files. They are truncated and migrate completely. The other two flash drives
 are then destroyed, and server 5 returns. With --control, it returns with a blank drive.
+With --open, the files have a writer while the loss is accepted.
 """
+import sys
+
 from harness.script import IS_CONTROL, MIB, exit_with_comparison, log_event, make_data
 from loss_support import bootstrap_cluster, replace_drives, stop_until_repaired
 from operated_cluster import OperatedCluster
@@ -38,9 +41,12 @@ with OperatedCluster() as cluster:
                 file.truncate(NEW_SIZE)
     cluster.run("migrate", "/")
     log_event("the truncated files have migrated")
-    replace_drives(cluster, ["storage-3", "storage-4", *(["storage-5"] if IS_CONTROL else [])])
     with cluster.connect_client(timeout_s=30) as client:
+        writers = [client.open(path, "r+") for path in contents if "--open" in sys.argv]
+        replace_drives(cluster, ["storage-3", "storage-4", *(["storage-5"] if IS_CONTROL else [])])
         failures = [failure for path in contents for failure in check_file(client, path)]
+        for writer in writers:
+            writer.close()
     log_event(f"find --damaged: {cluster.try_run('find', '/', '--damaged')}")
     exit_with_comparison(
         f"each file has {NEW_SIZE} bytes, and a later write leaves a hole of zeros",
