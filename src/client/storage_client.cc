@@ -166,6 +166,13 @@ void StorageClient::AvoidBottleneck(PendingRequest& pending, const GroupInfo& gr
   pending.may_redirect = false;
 }
 
+Duration StorageClient::GetReplyWait(DiskId disk) {
+  const ServerLinkState& state = GetLinkState(disk);
+  return executor_.GetTime() - state.reply_wait_time < kReplyWaitLifetime + state.reply_wait
+             ? state.reply_wait
+             : Duration();
+}
+
 void StorageClient::AvoidSlowLink(PendingRequest& pending, const GroupInfo& group, TimePoint now) {
   StorageRequest& request = pending.request;
   pending.max_reply_wait.reset();
@@ -176,15 +183,11 @@ void StorageClient::AvoidSlowLink(PendingRequest& pending, const GroupInfo& grou
     return member.is_synced && member.disk != request.target.disk;
   });
   if (other == group.members.end()) return;
-  const auto get_wait = [&](DiskId disk) {
-    const ServerLinkState& state = GetLinkState(disk);
-    return now - state.reply_wait_time < kReplyWaitLifetime ? state.reply_wait : Duration();
-  };
   const auto get_max_wait = [&](DiskId alternative) {
-    return 2 * get_wait(alternative) + kMinReplyWaitDifference;
+    return GetReplyWait(alternative) * 5 / 4 + kMinReplyWaitDifference;
   };
   DiskId alternative = other->disk;
-  if (get_wait(request.target.disk) > get_max_wait(alternative)) {
+  if (GetReplyWait(request.target.disk) > get_max_wait(alternative)) {
     std::swap(request.target.disk, alternative);
     pending.may_redirect = pending.may_divert = false;
   }
@@ -741,8 +744,17 @@ void StorageClient::HedgeIfLate(PendingRequest& pending, TimePoint now) {
       map_cache_.map().FindGroup(pending.request.target.object.group)->CountSyncedMembers() < 2) {
     return;
   }
+  // A hedge would only add to a full link, and would send later reads there too.
+  for (const GroupMember& member : map_cache_.map().FindGroup(pending.request.target.object.group)->members) {
+    if (!IsSmallRead(pending.request) &&
+        now - pending.send_time < std::min(4 * GetReplyWait(member.disk), HedgingPolicy::kMaxDelay))
+      return;
+  }
   // While a disk answers other requests, a read may be waiting for its job's share, as it would on the other.
-  const Duration silence = now - std::max(pending.send_time, selector_.GetReplyTime(disk));
+  // But no reply waits this long for its turn on a link, and the answers may be mere refusals.
+  const bool is_in_transit = GetReplyWait(disk) != 0s && now - pending.send_time >= HedgingPolicy::kMaxDelay;
+  const Duration silence =
+      now - (is_in_transit ? pending.send_time : std::max(pending.send_time, selector_.GetReplyTime(disk)));
   if (!GetHedgingPolicy(pending.request).TryHedge({silence, pending.request.tag.client_wait}, now)) return;
   selector_.RecordFailure(disk, now);
   pending.needs_primary = false;

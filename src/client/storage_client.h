@@ -204,6 +204,7 @@ class StorageClient {
   // Sends a large read to the other replica if its target's link is much slower, or lets the target refuse
   // it.
   void AvoidSlowLink(PendingRequest& pending, const GroupInfo& group, TimePoint now);
+  Duration GetReplyWait(DiskId disk);
   ServerLinkState& GetLinkState(DiskId disk) { return links_[map_cache_.map().disks[disk.value].server]; }
   // Also routes the queued reads again.
   void RecordBottleneck(Channel& channel);

@@ -165,7 +165,7 @@ double CreditQueue::ComputeMeanLatencySeconds() const {
 
 Duration CreditQueue::PredictWait(JobId job) const {
   if (!window_.is_limited()) return {};
-  double wait_s = ComputeMeanLatencySeconds();
+  double wait_s = ConvertToSeconds(window_.latency());
   if (granted_bytes_ != 0) wait_s = std::max(wait_s, ConvertToSeconds(now_ - progress_time_));
   if (const auto entry = jobs_.find(job); entry != jobs_.end())
     wait_s += static_cast<double>(entry->second.waiting_bytes) / (entry->second.rate.Get(now_) + 1);

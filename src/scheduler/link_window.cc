@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "scheduler/tuning.h"
+
 namespace fairfs {
 namespace {
 
@@ -18,6 +20,13 @@ constexpr Duration kShortDrainInterval = 250ms;
 constexpr Duration kUnusedLimitTimeout = 5s;
 constexpr double kMaxGrowthFactor = 1.5;
 constexpr double kMinShrinkFactor = 0.5;
+constexpr Duration kMinRetransmissionTimeout = 200ms;  // Of Linux.
+constexpr double kLateAverageCount = 256;
+constexpr double kMaxLateFraction = 0.01;
+constexpr double kLossFactor = 0.95;
+constexpr double kFullRateFraction = 0.85;
+constexpr Duration kLossLifetime = 20s;
+constexpr Duration kPeakLifetime = 10s;
 
 }  // namespace
 
@@ -36,6 +45,10 @@ bool LinkWindow::IsIntervalComplete(TimePoint now) const {
 }
 
 void LinkWindow::RecordLatency(TimePoint start_time, TimePoint now, double bytes_per_s) {
+  const bool is_late = now - start_time > 4 * latency_ + kMinRetransmissionTimeout;
+  late_fraction_ += ((is_late ? 1 : 0) - late_fraction_) / kLateAverageCount;
+  // A switch with small buffers drops packets before they are delayed.
+  if (late_fraction_ > kMaxLateFraction) loss_end_time_ = now + kLossLifetime;
   // An earlier payload says nothing about the present window.
   if (is_limited_ && start_time < interval_start_time_) return;
   if (!is_limited_ && samples_.empty()) interval_start_time_ = now;
@@ -49,14 +62,16 @@ void LinkWindow::RecordLatency(TimePoint start_time, TimePoint now, double bytes
   samples_.clear();
   base_latency_ = std::min(base_latency_, latency_);
   if (is_limited_) {
-    AdjustWindow(now);
+    AdjustWindow(now, bytes_per_s);
     interval_start_time_ = now;
-  } else if (latency_ > base_latency_ + 2 * kTargetQueueTime) {
+  } else if (latency_ > base_latency_ + 2 * kTargetQueueTime || late_fraction_ > kMaxLateFraction) {
     Limit(now, bytes_per_s);
   }
 }
 
-void LinkWindow::AdjustWindow(TimePoint now) {
+void LinkWindow::AdjustWindow(TimePoint now, double bytes_per_s) {
+  peak_bytes_per_s_ =
+      std::max(bytes_per_s, peak_bytes_per_s_ * ComputeDecay(now - interval_start_time_, kPeakLifetime));
   if (std::exchange(is_draining_, false)) {
     const bool has_changed = std::chrono::abs(latency_ - base_latency_) > kTargetQueueTime;
     drain_time_ = now + std::max(has_changed ? kShortDrainInterval : kDrainInterval, 16 * latency_);
@@ -64,10 +79,14 @@ void LinkWindow::AdjustWindow(TimePoint now) {
     return;
   }
   const bool is_queue_empty = latency_ < base_latency_ + kTargetQueueTime / 4;
-  const double factor =
+  double factor =
       is_queue_empty
           ? kMaxGrowthFactor
           : std::sqrt(ConvertToSeconds(base_latency_ + kTargetQueueTime) / ConvertToSeconds(latency_));
+  // Slow peers look the same, so the window shrinks only while that costs little.
+  if (now < loss_end_time_)
+    factor =
+        std::min(factor, bytes_per_s > kFullRateFraction * peak_bytes_per_s_ ? kLossFactor : 1 / kLossFactor);
   if (factor < 1 || shortage_time_ >= interval_start_time_)
     bytes_ *= std::clamp(factor, kMinShrinkFactor, kMaxGrowthFactor);
   bytes_ = std::max<double>(bytes_, kMinBytes);

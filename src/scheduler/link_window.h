@@ -33,7 +33,7 @@ class LinkWindow {
 
  private:
   bool IsIntervalComplete(TimePoint now) const;
-  void AdjustWindow(TimePoint now);
+  void AdjustWindow(TimePoint now, double bytes_per_s);
 
   bool is_limited_ = false;
   // The window is a quarter for this interval, so that the latency without the queue can be measured.
@@ -41,6 +41,10 @@ class LinkWindow {
   double bytes_ = 0;
   Duration latency_{};
   Duration base_latency_{};  // The lowest since the last drain.
+  double late_fraction_ =
+      0;                     // Of recent payloads, those that were as late as after a retransmission timeout.
+  TimePoint loss_end_time_;  // Until then, the link counts as one that drops packets.
+  double peak_bytes_per_s_ = 0;
   std::vector<Duration> samples_;
   TimePoint interval_start_time_;
   TimePoint drain_time_;  // Of the next one.
