@@ -263,6 +263,8 @@ void StorageClient::RequestCredit(PendingRequest& pending, Channel& channel) {
   pending.state = State::kAwaitingCredit;
   WriteCreditRequest message{request.target, request.tag, request.length};
   message.tag.client_wait = executor_.GetTime() - request.operation_start_time;
+  message.tag.note = request.source->notes.BuildNote(GetDiskPool(map_cache_.map(), request.target.disk),
+                                                     executor_.GetTime());
   SendRequest(transport_, GetAddress(request.target.disk), Lane::kData, message, Buffer(), kAttemptTimeout,
               [this, &channel, id = pending.id, number = ++pending.credit_request_count,
                disk = request.target.disk, length = request.length](Result<WithPayload<CreditReply>> reply) {

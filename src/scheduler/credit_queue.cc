@@ -1,6 +1,7 @@
 #include "scheduler/credit_queue.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fairfs {
 namespace {
@@ -12,7 +13,12 @@ constexpr Duration kMinCreditLifetime = 50ms;
 constexpr Duration kMaxSilentCreditLifetime = 1s;
 constexpr Duration kOverdueCreditLifetime = 10s;  // It can still give a measurement.
 constexpr Duration kStallTime = 150ms;
+// The payloads of a slow client spend little of their time on this link.
+constexpr uint64_t kLateClientDivisor = 8;
+constexpr size_t kMaxLateClientCount = 4096;
 constexpr Duration kMaxPredictedWait = 30s;
+// A payload in transit cannot be withdrawn, and its losses also hit heartbeats and leases.
+constexpr double kTransitWeight = 4;
 
 }  // namespace
 
@@ -33,8 +39,7 @@ void CreditQueue::ExpireCredits() {
     const Duration silence = std::min(credit.grant_time - progress_time_, kMaxSilentCreditLifetime);
     if (now_ - credit.grant_time < kMinCreditLifetime + std::max(4 * window_.latency(), silence)) break;
     if (!window_.is_limited() && silence >= kStallTime) window_.Limit(now_, rate_.Get(now_));
-    credit.is_overdue = true;
-    granted_bytes_ -= credit.size;
+    granted_bytes_ -= std::exchange(credit.window_bytes, 0);
     overdue_ids_.push_back(entry->first);
   }
   for (; !overdue_ids_.empty(); overdue_ids_.pop_front()) {
@@ -83,7 +88,7 @@ void CreditQueue::Charge(Job& job, uint64_t size) {
 void CreditQueue::Enqueue(const CreditRequest& request) {
   Job& job = TouchJob(request.share);
   if (job.requests.empty()) backlogged_jobs_.emplace(job.tag, request.share.job);
-  job.requests.emplace(request.start_time, request.id);
+  job.requests.emplace(request.is_copy, request.start_time, request.id);
   job.waiting_bytes += request.size;
   waiting_bytes_ += request.size;
   requests_.emplace(request.id, request);
@@ -92,7 +97,7 @@ void CreditQueue::Enqueue(const CreditRequest& request) {
 CreditRequest CreditQueue::RemoveRequest(uint64_t id) {
   const CreditRequest request = requests_.extract(id).mapped();
   Job& job = jobs_.at(request.share.job);
-  job.requests.erase({request.start_time, id});
+  job.requests.erase({request.is_copy, request.start_time, id});
   if (job.requests.empty()) backlogged_jobs_.erase({job.tag, request.share.job});
   job.waiting_bytes -= request.size;
   waiting_bytes_ -= request.size;
@@ -107,28 +112,31 @@ std::optional<uint64_t> CreditQueue::GrantNext() {
   }
   Job& job = jobs_.at(backlogged_jobs_.begin()->second);
   virtual_time_ = std::max(virtual_time_, job.tag);
-  const CreditRequest request = RemoveRequest(job.requests.begin()->second);
+  auto next = job.requests.lower_bound({job.is_copy_next, TimePoint::min(), 0});
+  if (next == job.requests.end()) next = job.requests.begin();
+  const CreditRequest request = RemoveRequest(std::get<uint64_t>(*next));
+  job.is_copy_next = !request.is_copy;
   Charge(job, request.size);
+  unconfirmed_bytes_ += request.size;
   if (request.is_returned) {
     if (credits_.empty()) progress_time_ = now_;
-    credits_.emplace(request.id, Credit{request.size, now_});
+    const uint64_t window_bytes =
+        request.size / (late_clients_.contains(request.client) ? kLateClientDivisor : 1);
+    credits_.emplace(request.id, Credit{request.size, now_, request.client, window_bytes});
     granted_ids_.push_back(request.id);
-    granted_bytes_ += request.size;
+    granted_bytes_ += window_bytes;
   }
   return request.id;
 }
 
-void CreditQueue::RemoveCredit(uint64_t id) {
-  const Credit credit = credits_.extract(id).mapped();
-  if (!credit.is_overdue) granted_bytes_ -= credit.size;
-}
+void CreditQueue::RemoveCredit(uint64_t id) { granted_bytes_ -= credits_.extract(id).mapped().window_bytes; }
 
 bool CreditQueue::Return(uint64_t id) {
   const auto entry = credits_.find(id);
   if (entry == credits_.end()) return false;
   progress_time_ = now_;
   unconfirmed_bytes_ = 0;
-  RecordArrival(entry->second.size, now_ - entry->second.grant_time);
+  RecordArrival(entry->second.client, entry->second.size, now_ - entry->second.grant_time);
   RemoveCredit(id);
   return true;
 }
@@ -138,15 +146,22 @@ void CreditQueue::Cancel(uint64_t id) {
   if (credits_.contains(id)) RemoveCredit(id);
 }
 
-void CreditQueue::RecordTransfer(const LinkShare& share, uint64_t size, std::optional<Duration> latency) {
+void CreditQueue::RecordTransfer(const LinkShare& share, ClientId client, uint64_t size,
+                                 std::optional<Duration> latency) {
   Charge(TouchJob(share), size);
   unconfirmed_bytes_ += size;
-  RecordArrival(size, latency);
+  RecordArrival(client, size, latency);
 }
 
-void CreditQueue::RecordArrival(uint64_t size, std::optional<Duration> latency) {
+void CreditQueue::RecordArrival(ClientId client, uint64_t size, std::optional<Duration> latency) {
   rate_.Add(static_cast<double>(size), now_);
   if (!latency) return;
+  if (late_clients_.size() >= kMaxLateClientCount) late_clients_.clear();
+  if (!window_.IsLate(*latency)) {
+    late_clients_.erase(client);
+  } else if (late_clients_.insert(client).second) {
+    window_.RecordLoss();
+  }
   sample_rate_.Add(1, now_);
   latency_sum_rate_.Add(ConvertToSeconds(*latency), now_);
   window_.RecordLatency(now_ - *latency, now_, rate_.Get(now_));
@@ -155,7 +170,7 @@ void CreditQueue::RecordArrival(uint64_t size, std::optional<Duration> latency) 
 Duration CreditQueue::GetLag(JobId job, TimePoint start_time) const {
   const auto entry = jobs_.find(job);
   if (entry == jobs_.end() || entry->second.requests.empty()) return {};
-  return start_time - entry->second.requests.begin()->first;
+  return start_time - std::get<TimePoint>(*entry->second.requests.begin());
 }
 
 // It falls to zero after the last payload.
@@ -164,9 +179,9 @@ double CreditQueue::ComputeMeanLatencySeconds() const {
 }
 
 Duration CreditQueue::PredictWait(JobId job) const {
-  if (!window_.is_limited()) return {};
-  double wait_s = ConvertToSeconds(window_.latency());
-  if (granted_bytes_ != 0) wait_s = std::max(wait_s, ConvertToSeconds(now_ - progress_time_));
+  if (!NeedsCredit()) return {};
+  const Duration silence = granted_bytes_ == 0 ? 0s : now_ - progress_time_;
+  double wait_s = kTransitWeight * ConvertToSeconds(std::max(window_.latency(), silence));
   if (const auto entry = jobs_.find(job); entry != jobs_.end())
     wait_s += static_cast<double>(entry->second.waiting_bytes) / (entry->second.rate.Get(now_) + 1);
   return ConvertFromSeconds(std::min(wait_s, ConvertToSeconds(kMaxPredictedWait)));

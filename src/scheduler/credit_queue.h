@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <deque>
@@ -30,6 +31,8 @@ struct CreditRequest {
   uint64_t size = 0;
   // False if nothing will report the end of the transfer. The request then only waits for its turn.
   bool is_returned = true;
+  ClientId client;
+  bool is_copy = false;  // A job's copies and its other payloads take turns.
 };
 
 // Grants credit for payloads in the order of the jobs' tags, while the bytes of unreturned credit are below a
@@ -54,7 +57,8 @@ class CreditQueue {
   // Withdraws a request, or returns credit that was not used. Ignores an unknown `id`.
   void Cancel(uint64_t id);
   // For a payload without credit. `latency` is optional.
-  void RecordTransfer(const LinkShare& share, uint64_t size, std::optional<Duration> latency);
+  void RecordTransfer(const LinkShare& share, ClientId client, uint64_t size,
+                      std::optional<Duration> latency);
 
   // Returns how much later than the job's next request one with `start_time` would be granted.
   Duration GetLag(JobId job, TimePoint start_time) const;
@@ -82,7 +86,8 @@ class CreditQueue {
   struct Job {
     LinkShare share;
     double tag = 0;
-    absl::btree_set<std::pair<TimePoint, uint64_t>> requests;  // Start time and id.
+    absl::btree_set<std::tuple<bool, TimePoint, uint64_t>> requests;  // `is_copy`, start time and id.
+    bool is_copy_next = false;
     uint64_t waiting_bytes = 0;
     Rate rate;
     TimePoint use_time;
@@ -92,14 +97,15 @@ class CreditQueue {
   struct Credit {
     uint64_t size = 0;
     TimePoint grant_time;
-    bool is_overdue = false;  // It no longer occupies the window.
+    ClientId client;
+    uint64_t window_bytes = 0;  // What it occupies. Zero once it is overdue.
   };
 
   Job& TouchJob(const LinkShare& share);
   void Charge(Job& job, uint64_t size);
   CreditRequest RemoveRequest(uint64_t id);
   void RemoveCredit(uint64_t id);
-  void RecordArrival(uint64_t size, std::optional<Duration> latency);
+  void RecordArrival(ClientId client, uint64_t size, std::optional<Duration> latency);
   void ExpireCredits();
   void RebaseTags();
   double ComputeMeanLatencySeconds() const;
@@ -120,7 +126,8 @@ class CreditQueue {
   std::deque<uint64_t> overdue_ids_;  // Likewise.
   uint64_t granted_bytes_ = 0;
   uint64_t unconfirmed_bytes_ = 0;
-  TimePoint progress_time_;  // When credit was last returned, or granted after a pause.
+  TimePoint progress_time_;                     // When credit was last returned, or granted after a pause.
+  absl::flat_hash_set<ClientId> late_clients_;  // Their last payload was late.
   Rate rate_;
   Rate sample_rate_;
   Rate latency_sum_rate_;

@@ -18,13 +18,14 @@ constexpr Duration kDrainInterval = 1s;
 // A drain leaves a quarter of the queue, so after a long one it is soon repeated.
 constexpr Duration kShortDrainInterval = 250ms;
 constexpr Duration kUnusedLimitTimeout = 5s;
+constexpr Duration kMaxRememberedLatency = 2s;
 constexpr double kMaxGrowthFactor = 1.5;
 constexpr double kMinShrinkFactor = 0.5;
 constexpr Duration kMinRetransmissionTimeout = 200ms;  // Of Linux.
-constexpr double kLateAverageCount = 256;
-constexpr double kMaxLateFraction = 0.01;
+constexpr double kLateAverageCount = 32;               // Intervals.
+constexpr double kMaxLateFraction = 0.02;
 constexpr double kLossFactor = 0.95;
-constexpr double kFullRateFraction = 0.85;
+constexpr double kFullRateFraction = 0.9;
 constexpr Duration kLossLifetime = 20s;
 constexpr Duration kPeakLifetime = 10s;
 
@@ -44,11 +45,9 @@ bool LinkWindow::IsIntervalComplete(TimePoint now) const {
          (samples_.size() >= kMinSampleCount || std::ranges::min(samples_) >= kLongInterval);
 }
 
+bool LinkWindow::IsLate(Duration latency) const { return latency > 4 * latency_ + kMinRetransmissionTimeout; }
+
 void LinkWindow::RecordLatency(TimePoint start_time, TimePoint now, double bytes_per_s) {
-  const bool is_late = now - start_time > 4 * latency_ + kMinRetransmissionTimeout;
-  late_fraction_ += ((is_late ? 1 : 0) - late_fraction_) / kLateAverageCount;
-  // A switch with small buffers drops packets before they are delayed.
-  if (late_fraction_ > kMaxLateFraction) loss_end_time_ = now + kLossLifetime;
   // An earlier payload says nothing about the present window.
   if (is_limited_ && start_time < interval_start_time_) return;
   if (!is_limited_ && samples_.empty()) interval_start_time_ = now;
@@ -59,6 +58,11 @@ void LinkWindow::RecordLatency(TimePoint start_time, TimePoint now, double bytes
   const auto quartile = samples_.begin() + static_cast<ptrdiff_t>(samples_.size() / 4);
   std::ranges::nth_element(samples_, quartile);
   latency_ = *quartile;
+  // A switch with small buffers drops packets before they are delayed. The bound keeps one pause from
+  // counting.
+  const double late_fraction = static_cast<double>(std::exchange(late_count_, 0)) / samples_.size();
+  late_fraction_ += (std::min(late_fraction, 5 * kMaxLateFraction) - late_fraction_) / kLateAverageCount;
+  if (late_fraction_ > kMaxLateFraction) loss_end_time_ = now + kLossLifetime;
   samples_.clear();
   base_latency_ = std::min(base_latency_, latency_);
   if (is_limited_) {
@@ -73,16 +77,18 @@ void LinkWindow::AdjustWindow(TimePoint now, double bytes_per_s) {
   peak_bytes_per_s_ =
       std::max(bytes_per_s, peak_bytes_per_s_ * ComputeDecay(now - interval_start_time_, kPeakLifetime));
   if (std::exchange(is_draining_, false)) {
-    const bool has_changed = std::chrono::abs(latency_ - base_latency_) > kTargetQueueTime;
+    const bool has_changed =
+        std::chrono::abs(latency_ - base_latency_) > std::max(kTargetQueueTime, latency_ / 2);
     drain_time_ = now + std::max(has_changed ? kShortDrainInterval : kDrainInterval, 16 * latency_);
     base_latency_ = latency_;
     return;
   }
-  const bool is_queue_empty = latency_ < base_latency_ + kTargetQueueTime / 4;
-  double factor =
-      is_queue_empty
-          ? kMaxGrowthFactor
-          : std::sqrt(ConvertToSeconds(base_latency_ + kTargetQueueTime) / ConvertToSeconds(latency_));
+  // Where a payload takes long by itself, the next one must already be on its way.
+  const Duration queue_time = std::max(kTargetQueueTime, base_latency_);
+  const bool is_queue_empty = latency_ < base_latency_ + queue_time / 4;
+  double factor = is_queue_empty
+                      ? kMaxGrowthFactor
+                      : std::sqrt(ConvertToSeconds(base_latency_ + queue_time) / ConvertToSeconds(latency_));
   // Slow peers look the same, so the window shrinks only while that costs little.
   if (now < loss_end_time_)
     factor =
@@ -91,8 +97,7 @@ void LinkWindow::AdjustWindow(TimePoint now, double bytes_per_s) {
     bytes_ *= std::clamp(factor, kMinShrinkFactor, kMaxGrowthFactor);
   bytes_ = std::max<double>(bytes_, kMinBytes);
   // Traffic that needs no credit may cause the delay, and must not get the whole link.
-  is_draining_ =
-      now >= drain_time_ || (bytes_ == kMinBytes && latency_ > 2 * (base_latency_ + kTargetQueueTime));
+  is_draining_ = now >= drain_time_ || (bytes_ == kMinBytes && latency_ > 4 * (base_latency_ + queue_time));
 }
 
 void LinkWindow::Limit(TimePoint now, double bytes_per_s) {
@@ -105,7 +110,9 @@ void LinkWindow::Limit(TimePoint now, double bytes_per_s) {
 }
 
 void LinkWindow::LiftUnusedLimit(TimePoint now) {
-  if (!is_limited_ || now - shortage_time_ < kUnusedLimitTimeout) return;
+  if (!is_limited_ ||
+      now - shortage_time_ < kUnusedLimitTimeout + 16 * std::min(latency_, kMaxRememberedLatency))
+    return;
   is_limited_ = false;
   samples_.clear();
 }

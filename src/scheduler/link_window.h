@@ -13,7 +13,7 @@ namespace fairfs {
 class LinkWindow {
  public:
   static constexpr Duration kTargetQueueTime = 6ms;
-  static constexpr uint64_t kMinBytes = 128 * kKiB;
+  static constexpr uint64_t kMinBytes = 256 * kKiB;
 
   bool is_limited() const { return is_limited_; }
   // Before the link is limited, this only paces senders that know nothing about it.
@@ -24,6 +24,10 @@ class LinkWindow {
 
   // A payload that was due at `start_time` has arrived at `now`. `bytes_per_s` is the link's recent rate.
   void RecordLatency(TimePoint start_time, TimePoint now, double bytes_per_s);
+  // Whether a payload with `latency` is as late as after a retransmission timeout.
+  bool IsLate(Duration latency) const;
+  // A payload is late although its sender's last one was not.
+  void RecordLoss() { ++late_count_; }
   // Limits the link without waiting for a measurement.
   void Limit(TimePoint now, double bytes_per_s);
   // A payload waits for the window.
@@ -43,6 +47,7 @@ class LinkWindow {
   Duration base_latency_{};  // The lowest since the last drain.
   double late_fraction_ =
       0;                     // Of recent payloads, those that were as late as after a retransmission timeout.
+  uint64_t late_count_ = 0;  // In this interval.
   TimePoint loss_end_time_;  // Until then, the link counts as one that drops packets.
   double peak_bytes_per_s_ = 0;
   std::vector<Duration> samples_;

@@ -14,7 +14,7 @@ constexpr Duration kMaxReadLag = 400ms;
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 150ms;
 // Clients get no credit for a group while its secondary has made copies of their job wait this long.
-constexpr Duration kMaxCopyBacklog = 200ms;
+constexpr Duration kMaxCopyBacklog = 100ms;
 constexpr uint64_t kMaxWaitingPayloadBytes = 256 * kMiB;
 // A deferral says nothing about the disk, so it leaves the client's window wide.
 constexpr uint64_t kDeferralWindowBytes = 16 * kMiB;
@@ -87,15 +87,17 @@ void LinkScheduler::CheckWaiters() {
   if (is_check_scheduled_) executor_.ScheduleAfter(kCheckInterval, [this] { CheckWaiters(); });
 }
 
-void LinkScheduler::Enqueue(const RequestTag& tag, PoolId pool, uint64_t size, bool is_returned,
-                            Waiter waiter) {
-  const TimePoint now = executor_.GetTime();
-  const LinkDirection direction = waiter.direction.value_or(LinkDirection::kReceive);
+CreditRequest LinkScheduler::BuildRequest(const RequestTag& tag, PoolId pool, uint64_t size) const {
+  return {.share = counters_.GetLinkShare(tag.job, pool),
+          .start_time = ComputeStartTime(tag, executor_.GetTime()),
+          .size = std::clamp<uint64_t>(size, kMinCreditSize, kMaxMessagePayloadSize),
+          .client = tag.note.client};
+}
+
+void LinkScheduler::Enqueue(LinkDirection direction, CreditRequest request, Waiter waiter) {
   waiter.direction = direction;
-  const CreditRequest request{
-      AddWaiter(std::move(waiter)), counters_.GetLinkShare(tag.job, pool), ComputeStartTime(tag, now),
-      std::clamp<uint64_t>(size, kMinCreditSize, kMaxMessagePayloadSize), is_returned};
-  link_.UseQueue(direction, now, [&](CreditQueue& queue) { queue.Enqueue(request); });
+  request.id = AddWaiter(std::move(waiter));
+  link_.UseQueue(direction, executor_.GetTime(), [&](CreditQueue& queue) { queue.Enqueue(request); });
 }
 
 bool LinkScheduler::IsCopyBacklogged(JobId job, DiskId secondary) const {
@@ -109,27 +111,39 @@ void LinkScheduler::GrantWriteCredit(ServedDisk& disk, GroupReplica& replica,
     return done(MakeError(ErrorCode::kStaleGeneration, "generation {} of file {} is outdated",
                           request.target.generation, request.target.object.file));
   }
-  const JobId job = request.tag.job;
-  const DiskId secondary = GetSecondary(replica);
-  Waiter waiter{.deadline = executor_.GetTime() + kMaxCreditWait,
-                .is_obsolete = std::bind_front(IsObsolete, replica.weak_from_this(), request.target),
-                .done = [this, needs_copy_credit = MustDelayCopy(replica, request.size),
-                         done = std::move(done)](std::optional<uint64_t> credit_id) mutable {
-                  CreditReply reply{credit_id.value_or(0), BuildNotice()};
-                  reply.link.needs_credit |= needs_copy_credit;
-                  done(reply);
-                }};
-  if (!IsCopyBacklogged(job, secondary))
-    return Enqueue(request.tag, disk.queue().pool(), request.size, /*is_returned=*/true, std::move(waiter));
-  waiter.is_obsolete = [this, job, secondary, is_obsolete = std::move(waiter.is_obsolete)] {
-    return !IsCopyBacklogged(job, secondary) || is_obsolete();
-  };
-  AddWaiter(std::move(waiter));
+  AcquireWriteCredit(BuildRequest(request.tag, disk.queue().pool(), request.size), GetSecondary(replica),
+                     {.deadline = executor_.GetTime() + kMaxCreditWait,
+                      .is_obsolete = std::bind_front(IsObsolete, replica.weak_from_this(), request.target),
+                      .done = [this, needs_copy_credit = MustDelayCopy(replica, request.size),
+                               done = std::move(done)](std::optional<uint64_t> credit_id) mutable {
+                        CreditReply reply{credit_id.value_or(0), BuildNotice()};
+                        reply.link.needs_credit |= needs_copy_credit;
+                        done(reply);
+                      }});
 }
 
-void LinkScheduler::GrantCopyCredit(ServedDisk& disk, const CopyCreditRequest& request,
+void LinkScheduler::AcquireWriteCredit(const CreditRequest& request, DiskId secondary, Waiter waiter) {
+  const bool is_held = IsCopyBacklogged(request.share.job, secondary);
+  Waiter phase{
+      .deadline = waiter.deadline,
+      .is_obsolete = [this, job = request.share.job, secondary, is_held, is_obsolete = waiter.is_obsolete] {
+        return IsCopyBacklogged(job, secondary) != is_held || is_obsolete();
+      }};
+  phase.done = [this, request, secondary,
+                waiter = std::move(waiter)](std::optional<uint64_t> credit_id) mutable {
+    if (credit_id != 0 || executor_.GetTime() >= waiter.deadline || waiter.is_obsolete())
+      return waiter.done(credit_id);
+    AcquireWriteCredit(request, secondary, std::move(waiter));
+  };
+  if (!is_held) return Enqueue(LinkDirection::kReceive, request, std::move(phase));
+  AddWaiter(std::move(phase));
+}
+
+void LinkScheduler::GrantCopyCredit(ServedDisk& disk, const CopyCreditRequest& copy,
                                     Callback<CreditReply> done) {
-  Enqueue(request.tag, disk.queue().pool(), request.size, /*is_returned=*/true,
+  CreditRequest request = BuildRequest(copy.tag, disk.queue().pool(), copy.size);
+  request.is_copy = true;
+  Enqueue(LinkDirection::kReceive, request,
           {.deadline = executor_.GetTime() + kMaxCreditWait,
            .done = [this, done = std::move(done)](std::optional<uint64_t> credit_id) mutable {
              done(CreditReply{credit_id.value_or(0), BuildNotice()});
@@ -144,7 +158,7 @@ void LinkScheduler::RecordPayload(ServedDisk& disk, const RequestTag& tag, uint6
     latency = std::max(now - tag.send_time, Duration());
   const LinkShare share = counters_.GetLinkShare(tag.job, disk.queue().pool());
   link_.UseQueue(LinkDirection::kReceive, now, [&](CreditQueue& queue) {
-    if (!queue.Return(tag.credit_id)) queue.RecordTransfer(share, size, latency);
+    if (!queue.Return(tag.credit_id)) queue.RecordTransfer(share, tag.note.client, size, latency);
   });
 }
 
@@ -173,9 +187,11 @@ void LinkScheduler::AcquireCopyCredit(ServedDisk& disk, GroupReplica& replica,
   const std::weak_ptr<GroupReplica> weak_replica = replica.weak_from_this();
   if (!link_.IsLimited(LinkDirection::kSend)) return RequestCopyCredit(weak_replica, write, std::move(done));
   // The secondary answers only after its disk, so the copy cannot hold credit of this link.
-  Enqueue(write.tag, disk.queue().pool(), write.size, /*is_returned=*/false,
-          {.direction = LinkDirection::kSend,
-           .deadline = executor_.GetTime() + kMaxCreditWait / 2,
+  CreditRequest request = BuildRequest(write.tag, disk.queue().pool(), write.size);
+  request.is_returned = false;
+  request.is_copy = true;
+  Enqueue(LinkDirection::kSend, request,
+          {.deadline = executor_.GetTime() + kMaxCreditWait / 2,
            .is_obsolete = std::bind_front(IsObsolete, weak_replica, write.target),
            .done = [this, weak_replica, write, done = std::move(done)](std::optional<uint64_t> turn) mutable {
              turn ? RequestCopyCredit(weak_replica, write, std::move(done)) : done(std::nullopt);
@@ -229,7 +245,7 @@ bool LinkScheduler::TrySkipQueue(JobId job, PoolId pool, uint64_t size) {
       next_sample_time_ = now + kSampleInterval;
       return false;
     }
-    queue.RecordTransfer(share, size, std::nullopt);
+    queue.RecordTransfer(share, ClientId(), size, std::nullopt);
     return true;
   });
 }
@@ -237,9 +253,8 @@ bool LinkScheduler::TrySkipQueue(JobId job, PoolId pool, uint64_t size) {
 void LinkScheduler::AcquireReplyCredit(const RequestTag& tag, PoolId pool, uint64_t size,
                                        CreditCallback done) {
   waiting_payload_bytes_ += size;
-  Enqueue(tag, pool, size, /*is_returned=*/true,
-          {.direction = LinkDirection::kSend,
-           .deadline = executor_.GetTime() + 2 * kMaxReadLag,
+  Enqueue(LinkDirection::kSend, BuildRequest(tag, pool, size),
+          {.deadline = executor_.GetTime() + 2 * kMaxReadLag,
            .done = [this, size, done = std::move(done)](std::optional<uint64_t> credit_id) mutable {
              waiting_payload_bytes_ -= size;
              done(credit_id);

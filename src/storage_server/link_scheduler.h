@@ -25,7 +25,7 @@ class LinkScheduler {
 
   void GrantWriteCredit(ServedDisk& disk, GroupReplica& replica, const WriteCreditRequest& request,
                         Callback<CreditReply> done);
-  void GrantCopyCredit(ServedDisk& disk, const CopyCreditRequest& request, Callback<CreditReply> done);
+  void GrantCopyCredit(ServedDisk& disk, const CopyCreditRequest& copy, Callback<CreditReply> done);
   // For each write or copy that arrives.
   void RecordPayload(ServedDisk& disk, const RequestTag& tag, uint64_t size);
 
@@ -53,17 +53,20 @@ class LinkScheduler {
   using Predicate = std::function<bool()>;
 
   struct Waiter {
-    std::optional<LinkDirection> direction;  // Of its queue, if it is in one.
     TimePoint deadline;
-    Predicate is_obsolete;  // May be null.
-    CreditCallback done;    // Gets 0 if it is obsolete, and nothing at the deadline.
+    Predicate is_obsolete;                   // May be null.
+    CreditCallback done;                     // Gets 0 if it is obsolete, and nothing at the deadline.
+    std::optional<LinkDirection> direction;  // Of its queue, if it is in one.
   };
 
   uint64_t AddWaiter(Waiter waiter);
   // Returns false if the waiter has already ended.
   bool EndWaiter(uint64_t id, std::optional<uint64_t> result);
   void CheckWaiters();
-  void Enqueue(const RequestTag& tag, PoolId pool, uint64_t size, bool is_returned, Waiter waiter);
+  CreditRequest BuildRequest(const RequestTag& tag, PoolId pool, uint64_t size) const;
+  void Enqueue(LinkDirection direction, CreditRequest request, Waiter waiter);
+  // Keeps the request out of the queue while its copy would have to wait.
+  void AcquireWriteCredit(const CreditRequest& request, DiskId secondary, Waiter waiter);
   void RequestCopyCredit(const std::weak_ptr<GroupReplica>& replica, const WriteCreditRequest& write,
                          CreditCallback done);
   // Returns true if the reply may be sent at once, without credit.

@@ -5,6 +5,9 @@
 #include <algorithm>
 
 #include "common/ids.h"
+#include "fakes/link_queue.h"
+#include "protocol/chunk_messages.h"
+#include "protocol/remote_link.h"
 #include "replication/peer_messages.h"
 #include "simulation/migration_load.h"
 #include "simulation/move_pressure.h"
@@ -133,6 +136,20 @@ class UnknownOutcomeChecker {
   std::map<MessageType, std::vector<TimePoint>> arrival_times_;
 };
 
+void LimitLinks(SimulatedCluster& cluster) {
+  cluster.network().AddDeliveryFilter([&cluster, links = std::map<std::pair<std::string, bool>, LinkQueue>()](
+                                          const Envelope& envelope, Delivery& delivery) mutable {
+    const bool is_limited = envelope.type == WriteRequest::kType ||
+                            envelope.type == ReplicateRequest::kType || envelope.type == ReadRequest::kType ||
+                            envelope.type == ReadChunkRequest::kType;
+    if (!is_limited || envelope.size < kMinCreditSize) return;
+    const std::pair key(std::string(envelope.is_reply ? envelope.source : envelope.destination),
+                        envelope.is_reply);
+    if (!links.contains(key)) links.emplace(key, LinkQueue(cluster.random().DrawBetween(3, 12) * kMiB));
+    delivery.delay += 15ms + links.at(key).Enqueue(envelope.size, cluster.scheduler().GetTime());
+  });
+}
+
 Result<void> RunPhases(SimulatedCluster& cluster, const OperationMix& mix, OperationGenerator& generator,
                        FaultSchedule& faults, MigrationLoad* migration, Duration& max_healthy_latency) {
   Random& random = cluster.random();
@@ -172,8 +189,8 @@ Result<void> RunPhases(SimulatedCluster& cluster, const OperationMix& mix, Opera
 }  // namespace
 
 RunReport RunSimulation(uint64_t seed, const RunOptions& run) {
-  const auto [bug, has_move_pressure, only_fault, has_flash, has_migration, restarts_after_disk_failure] =
-      run;
+  const auto [bug, has_move_pressure, only_fault, has_flash, has_migration, restarts_after_disk_failure,
+              has_slow_links] = run;
   Random random(MixBits(seed));
   OperationMix mix = DrawOperationMix(random);
   if (has_move_pressure) SpreadOperations(random, mix);
@@ -189,6 +206,7 @@ RunReport RunSimulation(uint64_t seed, const RunOptions& run) {
   const std::unique_ptr<SimulatedCluster> cluster = CreateCluster(seed, options, bug);
   if (has_move_pressure) ApplyMovePressure(*cluster);
   if (has_flash) ApplyFlashPressure(*cluster);
+  if (has_slow_links) LimitLinks(*cluster);
   const auto migration = has_migration ? std::make_unique<MigrationLoad>(*cluster, mix.file_count) : nullptr;
   FaultSchedule faults(*cluster);
   if (only_fault) faults.RestrictTo(*only_fault);

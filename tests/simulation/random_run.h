@@ -24,6 +24,7 @@ struct RunOptions {
   bool has_flash = false;               // On two or more hosts; see ApplyFlashPressure.
   bool has_migration = false;           // See MigrationLoad.
   bool restarts_after_disk_failure = false;
+  bool has_slow_links = false;  // Large payloads queue at the storage hosts, which then demand credit.
 };
 
 RunReport RunSimulation(uint64_t seed, const RunOptions& run = {});

@@ -133,6 +133,7 @@ int main(int argc, char** argv) {
   app.add_flag("--flash", options.run.has_flash, "Adds flash drives, which often claim to be full");
   app.add_flag("--migration", options.run.has_migration,
                "Migrates the files to erasure-coded bases all the time");
+  app.add_flag("--slow-links", options.run.has_slow_links, "Makes large payloads wait for credit");
   app.add_flag("--no-disk-return", options.run.restarts_after_disk_failure,
                "Ends each disk failure with a restart of its server");
   app.add_option("--log-level", log_level, "info: faults and membership; debug: operations; trace: messages")
