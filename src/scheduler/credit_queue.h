@@ -70,15 +70,16 @@ class CreditQueue {
   // An exponential average.
   class Rate {
    public:
-    double Get(TimePoint now) const { return per_second_ * ComputeDecay(now - time_, kTime); }
+    explicit Rate(Duration time_constant = 300ms) : time_constant_(time_constant) {}
+
+    double Get(TimePoint now) const { return per_second_ * ComputeDecay(now - time_, time_constant_); }
     void Add(double amount, TimePoint now) {
-      per_second_ = Get(now) + amount / ConvertToSeconds(kTime);
+      per_second_ = Get(now) + amount / ConvertToSeconds(time_constant_);
       time_ = now;
     }
 
    private:
-    static constexpr Duration kTime = 300ms;
-
+    Duration time_constant_;
     double per_second_ = 0;
     TimePoint time_;
   };
@@ -89,7 +90,7 @@ class CreditQueue {
     absl::btree_set<std::tuple<bool, TimePoint, uint64_t>> requests;  // `is_copy`, start time and id.
     bool is_copy_next = false;
     uint64_t waiting_bytes = 0;
-    Rate rate;
+    Rate rate{kAverageTime};
     TimePoint use_time;
     TimePoint grant_time;
   };

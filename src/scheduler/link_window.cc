@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kShortInterval = 20ms;
 constexpr Duration kLongInterval = 100ms;
+constexpr Duration kMaxUnlimitedQueueTime = 12ms;
 constexpr uint64_t kInitialBytes = kMiB;
 constexpr size_t kMinSampleCount = 4;
 constexpr size_t kMaxSampleCount = 1024;
@@ -68,7 +69,7 @@ void LinkWindow::RecordLatency(TimePoint start_time, TimePoint now, double bytes
   if (is_limited_) {
     AdjustWindow(now, bytes_per_s);
     interval_start_time_ = now;
-  } else if (latency_ > base_latency_ + 2 * kTargetQueueTime || late_fraction_ > kMaxLateFraction) {
+  } else if (latency_ > base_latency_ + kMaxUnlimitedQueueTime || late_fraction_ > kMaxLateFraction) {
     Limit(now, bytes_per_s);
   }
 }

@@ -12,7 +12,7 @@ namespace fairfs {
 // journal/link-scheduling.md has the reasons for the constants.
 class LinkWindow {
  public:
-  static constexpr Duration kTargetQueueTime = 6ms;
+  static constexpr Duration kTargetQueueTime = 4ms;
   static constexpr uint64_t kMinBytes = 256 * kKiB;
 
   bool is_limited() const { return is_limited_; }
