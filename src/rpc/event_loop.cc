@@ -315,6 +315,7 @@ class EpollEventLoop final : public Reactor {
                       : SleepUntilEvent(delays_sockets ? urgent_epoll_ : epoll_, events);
     if (delays_sockets) count = PollEvents(epoll_, events, 0);
     turn_lock_.LockAsOwner();
+    poll_budget_.RecordWait(GetTime() - now);
     return count;
   }
 
