@@ -121,23 +121,35 @@ void CounterExchange::UpdateTopology() {
   if (map_version_ == map_.version) return;
   map_version_ = map_.version;
   // Shards that are down keep their index, so that a failure does not change the other shards' subtrees.
-  std::vector<Address> shards;
+  std::map<ServerId, std::vector<Address>> servers;
   std::set<std::string_view> known_addresses;
-  std::set<ServerId> servers;
   for (Pool& pool : pools_) pool.disk_count = 0;
   for (const DiskInfo& disk : map_.disks) {
     if (disk.mode == DiskMode::kRemoved) continue;
     ++GetPool(disk.pool).disk_count;
-    if (known_addresses.insert(disk.address).second) shards.push_back(disk.address);
-    servers.insert(disk.server);
+    if (known_addresses.insert(disk.address).second) servers[disk.server].push_back(disk.address);
   }
-  server_count_ = std::max<uint32_t>(servers.size(), 1);
-  const size_t own_index = std::ranges::find(shards, address_) - shards.begin();
+  std::vector<std::vector<Address>> shards;
+  shards.reserve(servers.size());
+  for (auto& [server, addresses] : servers) shards.push_back(std::move(addresses));
   if (shards == shards_ && !levels_.empty()) return;
   shards_ = std::move(shards);
   ++topology_version_;
+  BuildLevels();
+}
+
+void CounterExchange::BuildLevels() {
   levels_.clear();
-  if (!options_.is_counters_enabled || own_index == shards_.size()) return;
+  is_follower_ = false;
+  const auto own_server = std::ranges::find_if(
+      shards_, [&](const std::vector<Address>& shards) { return std::ranges::count(shards, address_) != 0; });
+  if (!options_.is_counters_enabled || own_server == shards_.end()) return;
+  const size_t own_index = own_server - shards_.begin();
+  const Sibling local_sibling{.begin = own_index, .end = own_index + 1, .peer_index = own_index};
+  if (std::ranges::any_of(shards_, [](const std::vector<Address>& shards) { return shards.size() > 1; })) {
+    std::vector<Sibling>& siblings = levels_.emplace_back(own_server->size() - 1, local_sibling);
+    for (size_t index = 0; index < siblings.size(); ++index) siblings[index].shard_index = index + 1;
+  }
   for (size_t size = 1; size < shards_.size(); size *= kRadix) {
     std::vector<Sibling>& siblings = levels_.emplace_back();
     const size_t first = AlignDown(own_index, size * kRadix);
@@ -147,6 +159,10 @@ void CounterExchange::UpdateTopology() {
       siblings.push_back({.begin = begin, .end = end, .peer_index = begin + own_index % (end - begin)});
     }
   }
+  is_follower_ = own_server->front() != address_;
+  if (!is_follower_) return;
+  for (std::vector<Sibling>& siblings : levels_) siblings.clear();
+  levels_.push_back({local_sibling});
 }
 
 void CounterExchange::PullLevels(size_t level_count) {
@@ -200,13 +216,16 @@ void CounterExchange::PullLevel(uint32_t level) {
       for (const uint64_t id : ready_ids) RunWaiter(id);
     };
     ++levels_[level][index].pending_call_count;
-    SendRequest(transport_, shards_[peer_index], GetJobUsageRequest{level}, kCallTimeout,
-                std::move(handle_reply));
+    SendRequest(transport_, shards_[peer_index][levels_[level][index].shard_index], GetJobUsageRequest{level},
+                kCallTimeout, std::move(handle_reply));
   }
 }
 
 PoolUsageLists CounterExchange::SumLevelsBelow(size_t level) const {
-  PoolUsageLists sum = local_usage_;
+  // The total that a follower pulls at its last level includes its own service.
+  const bool has_total = is_follower_ && level >= levels_.size() &&
+                         executor_.GetTime() - levels_.back().front().reply_time < kSiblingTimeout;
+  PoolUsageLists sum = has_total ? PoolUsageLists(local_usage_.size()) : local_usage_;
   for (size_t index = 0; index < std::min(level, levels_.size()); ++index) {
     for (const Sibling& sibling : levels_[index]) {
       if (executor_.GetTime() - sibling.reply_time >= kSiblingTimeout) continue;
@@ -260,7 +279,8 @@ void CounterExchange::PublishUsage() {
 LinkShare CounterExchange::GetLinkShare(JobId job, PoolId pool) const {
   const JobShare settings =
       pool.value < pools_.size() ? pools_[pool.value].weights.GetShare(job) : JobShare();
-  LinkShare share{.job = job, .weight = settings.weight, .server_count = server_count_};
+  LinkShare share{
+      .job = job, .weight = settings.weight, .server_count = std::max<uint32_t>(shards_.size(), 1)};
   for (const Pool& each_pool : pools_) {
     if (const JobUsage* usage = FindUsage(each_pool.average_usage, job))
       share.cluster_bytes_per_s += usage->bytes_per_s;

@@ -27,9 +27,11 @@ struct GetJobUsageRequest {
   uint32_t level = 0;
 };
 
-// One for each shard. The shards form a butterfly of radix 4: at each level a shard asks one member of each
-// of three sibling subtrees for that subtree's sum. Any member can answer, so a dead shard hides only its own
-// service. The cost is 3 log4(shard count) calls in each period. Not thread-safe.
+// One for each shard. The first shard of each server sums that server's shards. These first shards form a
+// butterfly of radix 4: at each level a shard asks one member of each of three sibling subtrees for that
+// subtree's sum. Any member can answer, so a dead server hides only its own service. The other shards, the
+// followers, then ask their first shard for the total. So a server makes 3 log4(server count) calls over the
+// network in each period. Not thread-safe.
 class CounterExchange {
  public:
   // Registers its handler and starts its timer. The arguments must outlive this object; `map` may change.
@@ -48,11 +50,12 @@ class CounterExchange {
   LinkShare GetLinkShare(JobId job, PoolId pool) const;
 
  private:
-  // A sibling subtree: the shards with indexes in [begin, end).
+  // A sibling subtree: the servers with indexes in [begin, end).
   struct Sibling {
     size_t begin = 0;
     size_t end = 0;
-    size_t peer_index = 0;  // The member to ask.
+    size_t peer_index = 0;   // The server to ask.
+    size_t shard_index = 0;  // Among that server's shards.
     PoolUsageLists usage;
     TimePoint reply_time;
     uint32_t pending_call_count = 0;
@@ -77,6 +80,7 @@ class CounterExchange {
   void ScheduleRound();
   void StartRound();
   void UpdateTopology();
+  void BuildLevels();
   // Sends the pulls of the first `level_count` levels that this round has not sent yet.
   void PullLevels(size_t level_count);
   void PullLevel(uint32_t level);
@@ -96,8 +100,8 @@ class CounterExchange {
   JobTable job_table_;
   std::deque<Pool> pools_;  // By id.
   std::optional<uint64_t> map_version_;
-  std::vector<Address> shards_;
-  uint32_t server_count_ = 1;
+  std::vector<std::vector<Address>> shards_;  // For each server.
+  bool is_follower_ = false;
   uint64_t topology_version_ = 0;
   std::vector<std::vector<Sibling>> levels_;
   PoolUsageLists local_usage_;
