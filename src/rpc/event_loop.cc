@@ -14,6 +14,7 @@
 #include <mutex>
 #include <optional>
 #include <span>
+#include <thread>
 
 #include "common/thread_pool.h"
 #include "rpc/parallel_transport.h"
@@ -60,6 +61,9 @@ constexpr int kMaxTaskRoundCount = 8;
 constexpr int kMaxEventCount = 32;
 // A new connection takes several round trips, so the socket delay is suspended for this long.
 constexpr Duration kHandshakeTime = 3ms;
+// On a larger machine, PollBudget gets no waits, so short yields never pause polling. With 32 cores such
+// pauses lowered the rate of blocking writers (journal/full-size-cpu.md).
+constexpr unsigned kMaxScarceCoreCount = 8;
 
 int PollEvents(const FileDescriptor& epoll, std::span<epoll_event, kMaxEventCount> events, int timeout_ms) {
   return epoll_wait(epoll.get(), events.data(), kMaxEventCount, timeout_ms);
@@ -315,7 +319,7 @@ class EpollEventLoop final : public Reactor {
                       : SleepUntilEvent(delays_sockets ? urgent_epoll_ : epoll_, events);
     if (delays_sockets) count = PollEvents(epoll_, events, 0);
     turn_lock_.LockAsOwner();
-    poll_budget_.RecordWait(GetTime() - now);
+    if (has_few_cores_) poll_budget_.RecordWait(GetTime() - now);
     return count;
   }
 
@@ -388,6 +392,7 @@ class EpollEventLoop final : public Reactor {
   TimePoint handshake_end_time_;
   TimePoint poll_end_time_;
   PollBudget poll_budget_;
+  const bool has_few_cores_ = std::thread::hardware_concurrency() <= kMaxScarceCoreCount;
   bool has_more_events_ = false;
   TimePoint wakeup_time_;
   TimePoint planned_wakeup_time_;  // The loop's thread starts a turn by then.
