@@ -63,9 +63,22 @@ Commit afd1503f and both changes, without placement by links or windows for migr
 
 After a restart of all daemons, all 16 clients had read back their files intact within 3.3 s.
 
+## With placement by links
+
+Commit 57477a2a and both changes, with readers' files of a quarter the size, on worse machines: the relay moved 1,668 MiB/s, and five servers lost 34 to 56% of their CPU time. One run each, so this does not show what placement gains or costs.
+
+| Checkpoint | Length | MiB/s; of the relay | Write: median, p99, slowest, ms | Small read p99 | Slowest `mkdir` |
+| --- | --- | --- | --- | --- | --- |
+| 3 GiB | 20 s | 606; 36% | 20, 562, 1,495 | 63 ms | 0.24 s |
+| 8 GiB | 35 s | 499; 30% | 20, 794, 1,878 | 63 ms | 0.25 s |
+| 3 GiB; one server cut off for 8 s, and then another destroyed | 38 s | 555; 33% | 22, 447, 1,909 | 126 ms | 0.38 s |
+
+Four of the slow servers wrote 3 to 25 MiB/s to flash, where fast ones wrote 150. But in the first run two healthy servers also wrote only 2 and 16 MiB/s, and were 85 and 71% idle.
+In the second, migration logged four times that a segment had over 4,096 holes. Neither was traced. No request failed, and no disk failed over without a fault.
+
 ## What stands in the way
 
 - **Migration.** The second run got 1,200 MiB/s until migration began at 9 s, and about 370 afterwards. A written byte enters or leaves servers 3 times, and migrating it adds 4.5, so with links as the limit a checkpoint that is wholly migrated can get 40% of the relay.
   The rest is uneven load: one worker encodes a whole segment, so servers sent 50 to 153 MiB/s to other servers, and all ranks waited for the busiest.
 - **Lease renewals** remain: one call in 200 ms for each pair of disks that share a group. Blocks of 64 disks bound that, so it does not grow with the cluster. One call for each pair of servers would need the shards to share their renewals, and was not built.
-- Small reads of over 1 s in a client's first second did not occur at this size; the slowest in any first second took under 0.3 s.
+- Small reads of over 1 s in a client's first second did not occur at this size; the slowest in a first second took 0.34 s.
