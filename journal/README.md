@@ -62,8 +62,10 @@ The developers, testers, reviewers and auditors that these files mention are mod
 - [Repairing, moving and collecting chunks](chunk-repair.md)
 - [The chunk store](chunk-store.md)
 - [Reading bases: merging, decoding, hints and runs](base-reads.md)
+- [Hedges on full links](hedge-budget.md)
 - [The migration protocol, modelled before it is built](migration-protocol.md)
 - [The migration worker, and when data migrates](migration.md)
+- [Windows for migration, repair and backfill](transfer-windows.md)
 - [Evictions, and surviving the loss of a former group](retirement.md)
 - [The expiry of eviction records](expiry.md)
 - [Sustained writes: pacing, and the order of uploads and seals](sustained-writes.md)

@@ -246,6 +246,10 @@ Problems ListWarnings(const ClusterConfig& config, const ClusterStatus& status) 
     warnings.push_back(fmt::format("disk {} ({} on storage server {}) is much slower than its peers", disk.id,
                                    GetDiskPath(config, {disk.server, disk.slot}), disk.server));
   }
+  if (const auto& failures = status.migration_failures; !failures.empty()) {
+    warnings.push_back(fmt::format("migration keeps failing on {} storage servers; on server {}, {}",
+                                   failures.size(), failures.front().server, failures.front().message));
+  }
   return warnings;
 }
 

@@ -16,7 +16,7 @@ constexpr Duration kMinStallTime = 250ms;
 
 void TransferWindow::Acquire(uint64_t flow, uint64_t length, Callback<Transfer> done) {
   if (waiter_count_ == 0 && in_flight_bytes_ < window_bytes()) return done(StartTransfer(flow, length));
-  flows_[flow].waiters.emplace_back(length, std::move(done));
+  flows_[flow].waiters.push_back({++last_sequence_, length, std::move(done)});
   ++waiter_count_;
   StartWaiters();
 }
@@ -49,14 +49,16 @@ void TransferWindow::StartWaiters() {
   const Duration stall_time = std::max(kMinStallTime, 2 * mean_transit_time_);
   for (; waiter_count_ != 0; --waiter_count_) {
     auto& [id, flow] = *std::ranges::min_element(flows_, {}, [](const auto& entry) {
-      return entry.second.waiters.empty() ? UINT64_MAX : entry.second.in_flight_bytes;
+      const Flow& other = entry.second;
+      if (other.waiters.empty()) return std::pair<uint64_t, uint64_t>(UINT64_MAX, UINT64_MAX);
+      return std::pair(other.in_flight_bytes, other.waiters.front().sequence);
     });
     const bool is_stalled = flow.in_flight_bytes == 0 && executor_.GetTime() - progress_time_ >= stall_time;
     if (in_flight_bytes_ >= window_bytes() && !is_stalled) break;
-    auto [length, done] = std::move(flow.waiters.front());
+    Waiter waiter = std::move(flow.waiters.front());
     flow.waiters.pop_front();
-    executor_.Post(lifetime_.Guard(
-        [transfer = StartTransfer(id, length), done = std::move(done)]() mutable { done(transfer); }));
+    executor_.Post(lifetime_.Guard([transfer = StartTransfer(id, waiter.length),
+                                    done = std::move(waiter.done)]() mutable { done(transfer); }));
   }
   if (waiter_count_ == 0 || std::exchange(is_stall_check_scheduled_, true)) return;
   executor_.ScheduleAfter(kMinStallTime / 4, lifetime_.Guard([this] {
@@ -68,10 +70,14 @@ void TransferWindow::StartWaiters() {
 // In one round trip, the window at most doubles or halves.
 void TransferWindow::AdaptWindow(const Transfer& transfer, Duration transit_time) {
   mean_transit_time_ += (transit_time - mean_transit_time_) / 4;
-  base_transit_time_ = std::min(transit_time, transfer.is_baseline ? kMaxBaseTransitTime : base_transit_time_);
+  base_transit_time_ =
+      std::min(transit_time, transfer.is_baseline ? kMaxBaseTransitTime : base_transit_time_);
   const Duration queue_time = transit_time - base_transit_time_;
-  const double gain =
-      ConvertToSeconds(kTargetQueueTime - queue_time) / ConvertToSeconds(std::max(queue_time, kTargetQueueTime));
+  // Close to the target, a round trip adds what the link moves in the missing time. More would oscillate.
+  const Duration latency = std::max(executor_.GetTime() - transfer.start_time, kTargetQueueTime);
+  const double gain = queue_time < kTargetQueueTime / 4
+                          ? 1
+                          : ConvertToSeconds(kTargetQueueTime - queue_time) / ConvertToSeconds(latency);
   // A window that is not full has not shown that the link can take more.
   if (gain > 0 && waiter_count_ == 0) return;
   window_bytes_ = std::clamp(window_bytes_ + std::max(gain, -0.5) * static_cast<double>(transfer.length),

@@ -34,13 +34,20 @@ class TransferWindow {
   void Abort(const Transfer& transfer);
 
   uint64_t window_bytes() const { return static_cast<uint64_t>(window_bytes_); }
+  Duration mean_transit_time() const { return mean_transit_time_; }
 
  private:
-  static constexpr double kInitialWindowBytes = 4 * kMiB;
+  static constexpr double kInitialWindowBytes = 2 * kMiB;
+
+  struct Waiter {
+    uint64_t sequence = 0;
+    uint64_t length = 0;
+    Callback<Transfer> done;
+  };
 
   struct Flow {
     uint64_t in_flight_bytes = 0;
-    std::deque<std::pair<uint64_t, Callback<Transfer>>> waiters;  // With their lengths.
+    std::deque<Waiter> waiters;
   };
 
   Transfer StartTransfer(uint64_t flow, uint64_t length);
@@ -50,6 +57,7 @@ class TransferWindow {
   Executor& executor_;
   std::map<uint64_t, Flow> flows_;
   size_t waiter_count_ = 0;
+  uint64_t last_sequence_ = 0;
   uint64_t in_flight_bytes_ = 0;
   double window_bytes_ = kInitialWindowBytes;
   Duration base_transit_time_{};  // What remains without this window's own queue.

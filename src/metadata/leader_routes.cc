@@ -124,7 +124,8 @@ Result<ClusterStatus> Leader::Serve(Operation& operation, const GetClusterStatus
                        .stripes = cluster_.GetStripeHealth(),
                        .migration = migrations_.GetStatus(),
                        .are_code_tables_detached = cluster_.are_code_tables_detached(),
-                       .may_have_vanished_bases = auditor_.MayHaveVanishedBases()};
+                       .may_have_vanished_bases = auditor_.MayHaveVanishedBases(),
+                       .migration_failures = migrations_.ListFailures()};
 }
 
 }  // namespace fairfs

@@ -6,6 +6,9 @@
 namespace fairfs {
 namespace {
 
+constexpr Duration kBacklogReportLifetime = 5 * kBacklogReportInterval;
+constexpr size_t kMaxFailureLength = 512;
+
 bool IsEvicting(Transaction& transaction, SegmentId segment) {
   return std::ranges::count(LoadAttempts(transaction, segment), AttemptState::kEvicting,
                             &AttemptRecord::state) != 0;
@@ -141,7 +144,9 @@ Result<DescribeObjectsReply> MigrationTable::DescribeObjects(const DescribeObjec
   if (cluster_.is_awaiting_attachment())
     return MakeError(ErrorCode::kUnavailable, "the restored cluster awaits `fairfs metadata attach`");
   backlog_reports_.erase(request.server);
-  if (request.backlog_age) backlog_reports_[request.server] = {executor_.GetTime(), *request.backlog_age};
+  if (request.backlog_age)
+    backlog_reports_[request.server] = {executor_.GetTime(), *request.backlog_age,
+                                        request.failure.substr(0, kMaxFailureLength)};
   Transaction transaction(state_);
   DescribeObjectsReply reply;
   for (const ObjectId& object : request.objects) reply.objects.push_back(DescribeObject(transaction, object));
@@ -153,10 +158,19 @@ MigrationStatus MigrationTable::GetStatus() const {
                          .attempt_count = attempts_.CountAttempts()};
   for (const auto& [server, report] : backlog_reports_) {
     const Duration silence = executor_.GetTime() - report.time;
-    if (silence < 5 * kBacklogReportInterval)
+    if (silence < kBacklogReportLifetime)
       status.backlog_age = std::max(status.backlog_age, {report.age + silence});
   }
   return status;
+}
+
+std::vector<MigrationFailure> MigrationTable::ListFailures() const {
+  std::vector<MigrationFailure> failures;
+  for (const auto& [server, report] : backlog_reports_) {
+    if (!report.failure.empty() && executor_.GetTime() - report.time < kBacklogReportLifetime)
+      failures.push_back({server, report.failure});
+  }
+  return failures;
 }
 
 }  // namespace fairfs

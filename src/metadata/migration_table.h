@@ -19,6 +19,7 @@ class MigrationTable {
 
   Result<DescribeObjectsReply> DescribeObjects(const DescribeObjectsRequest& request);
   MigrationStatus GetStatus() const;
+  std::vector<MigrationFailure> ListFailures() const;
 
   void HandleCommit(const WriteSet& writes);
 
@@ -31,6 +32,7 @@ class MigrationTable {
   struct BacklogReport {
     TimePoint time;
     Duration age{};
+    std::string failure;
   };
 
   bool IsClaimed(SegmentId segment) const;

@@ -23,6 +23,8 @@ constexpr Duration kMinDescriptionInterval = 1s;
 constexpr Duration kMaxDescriptionInterval = 30s;
 constexpr Duration kFirstRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 10min;
+// A restart of one server fails fewer attempts.
+constexpr uint32_t kMinReportedErrorCount = 4;
 
 // Limits on the running migrations. A job with a small share of the disks must not occupy them all.
 constexpr uint64_t kMinLargeLength = 16 * kMiB;
@@ -161,6 +163,8 @@ void Backlog::DescribeCandidates() {
   for (const auto& [id, disk] : disks_) {
     for (const auto& [object, candidate] : disk.candidates) {
       if (candidate.state) request.backlog_age = std::max(request.backlog_age, {now - candidate.write_time});
+      if (candidate.error_count >= kMinReportedErrorCount && request.failure.empty())
+        request.failure = candidate.error_message;
       if (!running_segments_.contains(GetSegment(object)) && IsWorthDescribing(disk, candidate))
         due.emplace_back(candidate.write_time, id, object);
     }
@@ -242,6 +246,22 @@ size_t Backlog::CountLargeMigrations(JobId job) const {
       running_segments_, [&](const auto& entry) { return entry.second.job == job && IsLarge(entry.second); });
 }
 
+void Backlog::RecordError(Candidate& candidate, SegmentId segment, const Error& error) {
+  // A refusal keeps the data in its groups on purpose.
+  candidate.error_count = error.code == ErrorCode::kUnsupported ? 0 : candidate.error_count + 1;
+  const std::string message =
+      fmt::format("segment {} of file {} has not migrated: {}", segment.index, segment.file, error.message);
+  // The next attempts often fail only because they avoid the disk that has failed the first.
+  if (candidate.error_count == 1) candidate.first_error = error.message;
+  candidate.error_message = error.message == candidate.first_error
+                                ? message
+                                : fmt::format("{}; first error: {}", message, candidate.first_error);
+  const bool is_reported =
+      ClassifyError(error.code) == ErrorClass::kPermanent || candidate.error_count == kMinReportedErrorCount;
+  spdlog::log(is_reported ? spdlog::level::warn : spdlog::level::debug, "{}",
+              candidate.error_count == 0 ? message : candidate.error_message);
+}
+
 Coroutine Backlog::Migrate(Choice choice) {
   const SegmentId segment = GetSegment(choice.object);
   const uint64_t digest = FindCandidate(choice.disk, choice.object)->digest;
@@ -262,13 +282,11 @@ Coroutine Backlog::Migrate(Choice choice) {
   Candidate* candidate = FindCandidate(choice.disk, choice.object);
   if (candidate == nullptr) co_return;
   candidate->is_incomplete = false;
+  if (result) candidate->error_count = 0;
   if (!result && result.error().code == ErrorCode::kWouldBlock) {
     candidate->state->is_claimed = true;
   } else if (!result) {
-    spdlog::log(ClassifyError(result.error().code) == ErrorClass::kPermanent ? spdlog::level::warn
-                                                                             : spdlog::level::debug,
-                "segment {} of file {} has not migrated: {}", segment.index, segment.file,
-                result.error().message);
+    RecordError(*candidate, segment, result.error());
     candidate->retry_time =
         now + ComputeBackoff(executor_, candidate->failure_count++, kFirstRetryDelay, kMaxRetryDelay);
   } else if (migration.encoded_bytes() == 0 && choice.thoroughness <= Thoroughness::kDenseRuns) {

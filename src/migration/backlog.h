@@ -26,6 +26,9 @@ class Backlog {
     std::optional<TimePoint> due_time;  // When this worker first passed it over.
     TimePoint retry_time = TimePoint::min();
     uint32_t failure_count = 0;
+    uint32_t error_count = 0;  // Of the last migrations, which have failed in a row.
+    std::string first_error;
+    std::string error_message;
     bool is_incomplete = false;  // The last migration found nothing to encode, so a write ends the delay.
   };
 
@@ -58,6 +61,7 @@ class Backlog {
   bool HasRoomFor(const ObjectState& state) const;
   size_t CountLargeMigrations(JobId job) const;
   Coroutine Migrate(Choice choice);
+  static void RecordError(Candidate& candidate, SegmentId segment, const Error& error);
   Candidate* FindCandidate(DiskId disk, const ObjectId& object);
 
   WorkerContext& context_;

@@ -2,6 +2,7 @@
 
 #include "common/backoff.h"
 #include "common/concurrent_loop.h"
+#include "protocol/server_time.h"
 #include "protocol/space_messages.h"
 #include "protocol/timings.h"
 
@@ -10,6 +11,7 @@ namespace {
 
 constexpr Duration kRequestTimeout = 4s;
 static_assert(kRequestTimeout >= 2 * kMaxUploadGrantWait);
+constexpr uint32_t kMaxTimeoutExponent = 3;
 constexpr uint32_t kMaxTryCount = 4;
 constexpr uint32_t kMaxReclaimCount = 16;  // Others may take the space each time.
 constexpr Duration kFirstRetryDelay = 20ms;
@@ -30,25 +32,35 @@ ChunkUpload::ChunkUpload(WorkerContext& context, RequestSource& source, DiskId d
       may_reclaim_trash_(may_reclaim_trash),
       missing_bytes_(length) {}
 
+tl::unexpected<Error> ChunkUpload::GiveUpDisk(const Error& error) {
+  context_.AvoidDisk(creation_.target.disk);
+  // Another attempt may find other disks.
+  return MakeError(error.code == ErrorCode::kNoSpace ? error.code : ErrorCode::kUnavailable,
+                   "cannot write {} to disk {}: {}", FormatChunkId(creation_.description.id),
+                   creation_.target.disk, error.message);
+}
+
 template <typename Request>
 Coroutine ChunkUpload::Call(const Request& request, Buffer payload, ReplyCallback<Request> done) {
   const DiskId disk = creation_.target.disk;
+  const Duration timeout = payload.empty() ? kRequestTimeout
+                                           : kRequestTimeout * (1 << timeout_exponent_) +
+                                                 4 * context_.upload_window().mean_transit_time();
   for (uint32_t try_count = 1;; ++try_count) {
+    const TimePoint send_time = context_.executor().GetTime();
     auto reply = co_await AwaitCallback<WithPayload<typename Request::Reply>>([&](auto resume) {
       SendRequest(context_.client().transport, context_.map().FindDisk(disk)->address,
-                  payload.empty() ? Lane::kControl : Lane::kData, request, payload, kRequestTimeout,
+                  payload.empty() ? Lane::kControl : Lane::kData, request, payload, timeout,
                   std::move(resume));
     });
     if (reply) co_return done(std::move(reply));
     context_.RefreshMap();
     const Error& error = reply.error();
+    if (!payload.empty() && context_.executor().GetTime() - send_time >= timeout)
+      co_return done(MakeError(ErrorCode::kOutcomeUnknown, "{}", error.message));
     if (try_count == kMaxTryCount || ClassifyError(error.code) == ErrorClass::kPermanent ||
         !context_.map().FindDisk(disk)->is_up) {
-      context_.AvoidDisk(disk);
-      // Another attempt may find other disks.
-      co_return done(MakeError(error.code == ErrorCode::kNoSpace ? error.code : ErrorCode::kUnavailable,
-                               "cannot write {} to disk {}: {}", FormatChunkId(creation_.description.id),
-                               disk, error.message));
+      co_return done(GiveUpDisk(error));
     }
     co_await context_.Sleep(ComputeBackoff(context_.executor(), try_count, kFirstRetryDelay, kMaxRetryDelay));
   }
@@ -62,7 +74,10 @@ Coroutine ChunkUpload::Create(Callback<void> done) {
   for (uint32_t reclaim_count = 0;; ++reclaim_count) {
     const auto reply = co_await AwaitCallback<WithPayload<EmptyReply>>(
         [&](auto resume) { Call(creation_, Buffer(), std::move(resume)); });
-    if (reply) co_return done({});
+    if (reply) {
+      lifetime_.SchedulePeriodically(context_.executor(), kUploadTimeout / 4, [this] { RenewUpload(); });
+      co_return done({});
+    }
     if (reply.error().code != ErrorCode::kNoSpace || !may_reclaim_trash_) co_return done(ForwardError(reply));
     // The leader must first hear of the space that the other chunks have taken.
     co_await context_.Sleep(kHeartbeatInterval);
@@ -71,6 +86,12 @@ Coroutine ChunkUpload::Create(Callback<void> done) {
     if (!reclaimed || reclaim_count == kMaxReclaimCount)
       co_return done(MakeError(ErrorCode::kUnavailable, "{}", reply.error().message));
   }
+}
+
+void ChunkUpload::RenewUpload() {
+  if (seal_result_) return;
+  SendRequest(context_.client().transport, context_.map().FindDisk(creation_.target.disk)->address,
+              RenewUploadRequest{creation_.target}, kRequestTimeout, [](const Result<EmptyReply>&) {});
 }
 
 Coroutine ChunkUpload::WritePieces(uint64_t offset, std::vector<CodedPiece> pieces, Callback<void> done) {
@@ -95,22 +116,62 @@ Coroutine ChunkUpload::WritePieces(uint64_t offset, std::vector<CodedPiece> piec
 
 Coroutine ChunkUpload::WritePiece(uint64_t offset, CodedPiece piece, WallTime ordering_key,
                                   Callback<void> done) {
-  Executor& executor = context_.executor();
-  const TimePoint start_time = executor.GetTime();
-  const PoolId pool = GetDiskPool(context_.map(), creation_.target.disk);
-  WriteChunkRequest request{
+  const WriteChunkRequest request{
       creation_.target, {creation_.job, ordering_key}, offset, std::move(piece.checksums)};
-  while (true) {
-    request.tag.client_wait = executor.GetTime() - start_time;
-    request.tag.note = source_.notes.BuildNote(pool, executor.GetTime());
-    const auto reply = co_await AwaitCallback<WithPayload<ServiceReceipt>>(
-        [&](auto resume) { Call(request, piece.data, std::move(resume)); });
-    if (!reply) co_return done(ForwardError(reply));
-    if (reply->body.is_admitted) {
-      source_.notes.RecordReceipt(pool, reply->body);
+  TransferWindow& window = context_.upload_window();
+  // A piece for this server uses no link, so it says nothing about one.
+  const bool is_local = context_.map().FindDisk(creation_.target.disk)->server == context_.options().server;
+  while (piece_failure_) {
+    const auto transfer = co_await AwaitCallback<TransferWindow::Transfer>([&](auto resume) {
+      if (is_local) return resume(TransferWindow::Transfer());
+      window.Acquire(MixBits(creation_.job.value) + creation_.target.disk.value, piece.data.size(),
+                     std::move(resume));
+    });
+    const uint32_t timeout_exponent = timeout_exponent_;
+    const Result<Duration> transit_time = co_await AwaitCallback<Duration>([&](auto resume) {
+      if (!piece_failure_) return resume(ForwardError(piece_failure_));
+      SendPiece(request, piece.data, std::move(resume));
+    });
+    if (transit_time) {
+      if (!is_local) window.Release(*transfer, *transit_time);
+      timeout_exponent_ = 0;
       missing_bytes_ -= piece.data.size();
       if (missing_bytes_ == 0) Seal();
       co_return done({});
+    }
+    if (!is_local) window.Abort(*transfer);
+    const Result<void> result = co_await AwaitCallback<void>(
+        [&](auto resume) { HandlePieceError(transit_time.error(), timeout_exponent, std::move(resume)); });
+    if (piece_failure_) piece_failure_ = result;
+  }
+  done(piece_failure_);
+}
+
+Coroutine ChunkUpload::HandlePieceError(Error error, uint32_t timeout_exponent, Callback<void> done) {
+  if (error.code != ErrorCode::kOutcomeUnknown) co_return done(tl::unexpected(std::move(error)));
+  if (timeout_exponent == kMaxTimeoutExponent || !context_.map().FindDisk(creation_.target.disk)->is_up)
+    co_return done(GiveUpDisk(error));
+  timeout_exponent_ = std::max(timeout_exponent_, timeout_exponent + 1);
+  const RenewUploadRequest request{creation_.target};
+  const auto reply = co_await AwaitCallback<WithPayload<EmptyReply>>(
+      [&](auto resume) { Call(request, Buffer(), std::move(resume)); });
+  done(reply ? Result<void>() : ForwardError(reply));
+}
+
+Coroutine ChunkUpload::SendPiece(WriteChunkRequest request, Buffer data, Callback<Duration> done) {
+  Executor& executor = context_.executor();
+  const TimePoint start_time = executor.GetTime();
+  const PoolId pool = GetDiskPool(context_.map(), creation_.target.disk);
+  while (true) {
+    const TimePoint send_time = executor.GetTime();
+    request.tag.client_wait = send_time - start_time;
+    request.tag.note = source_.notes.BuildNote(pool, send_time);
+    const auto reply = co_await AwaitCallback<WithPayload<ServiceReceipt>>(
+        [&](auto resume) { Call(request, data, std::move(resume)); });
+    if (!reply) co_return done(ForwardError(reply));
+    if (reply->body.is_admitted) {
+      source_.notes.RecordReceipt(pool, reply->body);
+      co_return done(executor.GetTime() - send_time - GetServerTime(reply->body));
     }
     co_await context_.Sleep(std::clamp<Duration>(reply->body.retry_delay, 1ms, kMaxRetryDelay));
   }

@@ -23,10 +23,17 @@ class ChunkUpload {
   uint64_t incarnation() const { return incarnation_; }  // Of the disk, after the seal.
 
  private:
-  // Repeats the request after a transient error.
+  tl::unexpected<Error> GiveUpDisk(const Error& error);
+  // Repeats the request after a transient error. Only a payload that times out fails with kOutcomeUnknown.
   template <typename Request>
   Coroutine Call(const Request& request, Buffer payload, ReplyCallback<Request> done);
   Coroutine WritePiece(uint64_t offset, CodedPiece piece, WallTime ordering_key, Callback<void> done);
+  // Succeeds if the piece was only late, and should be sent again: its disk answers on the control lane.
+  Coroutine HandlePieceError(Error error, uint32_t timeout_exponent, Callback<void> done);
+  // Returns the transit time of the attempt that was admitted.
+  Coroutine SendPiece(WriteChunkRequest request, Buffer data, Callback<Duration> done);
+  // The pieces may wait for the link, or for the worker's memory, for longer than kUploadTimeout.
+  void RenewUpload();
   Coroutine Seal();
 
   WorkerContext& context_;
@@ -38,6 +45,9 @@ class ChunkUpload {
   // In the frame of Seal. The waiter owns this object, so as a member it would leak at shutdown.
   Callback<void>* seal_waiter_ = nullptr;
   uint64_t incarnation_ = 0;
+  uint32_t timeout_exponent_ = 0;  // Of pieces. It grows while none is answered.
+  Result<void> piece_failure_;     // Ends the pieces that wait for the window.
+  Lifetime lifetime_;
 };
 
 }  // namespace fairfs

@@ -239,7 +239,11 @@ Coroutine SegmentReader::ReadPiece(std::vector<ChunkExtent> extents, Callback<Co
     ForEachUnit({extent.file_offset, extent.file_offset + extent.length}, stripes_.layout().stripe_unit,
                 [&](ByteRange unit) { units.push_back(unit); });
   }
+  TransferWindow& window = context_.read_window();
+  const auto transfer = co_await AwaitCallback<TransferWindow::Transfer>(
+      [&](auto resume) { window.Acquire(job_.value, CountBytes(units), std::move(resume)); });
   Result<void> result = co_await AwaitCallback<void>([&](auto resume) {
+    if (!read_failure_) return resume(read_failure_);
     RunConcurrentLoop(
         units.size(), kMaxPieceLength / kMinStripeUnit,
         [&](size_t index, Callback<void> next) { ReadUnit(units[index], parts, std::move(next)); },
@@ -250,7 +254,12 @@ Coroutine SegmentReader::ReadPiece(std::vector<ChunkExtent> extents, Callback<Co
     if (!result || ClipRanges(parts.unwritten_ranges, base->base().range).empty()) continue;
     result = co_await AwaitCallback<void>([&](auto resume) { ReadBase(base, parts, std::move(resume)); });
   }
-  if (!result) co_return done(ForwardError(result));
+  if (!result) {
+    window.Abort(*transfer);
+    read_failure_ = result;
+    co_return done(ForwardError(result));
+  }
+  window.Release(*transfer, job_resources_->source.transit_time);
   context_.Compute<CodedPiece>([parts = std::move(parts)] { return parts.Assemble(); }, std::move(done));
 }
 

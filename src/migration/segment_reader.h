@@ -57,6 +57,7 @@ class SegmentReader {
   const std::shared_ptr<JobResources> job_resources_;
   std::vector<std::shared_ptr<const BaseMap>> bases_;
   bool is_on_flash_ = false;
+  Result<void> read_failure_;  // Ends the reads that wait for the window.
 };
 
 }  // namespace fairfs

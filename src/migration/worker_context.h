@@ -5,6 +5,7 @@
 
 #include "client/client_context.h"
 #include "common/coroutine.h"
+#include "common/transfer_window.h"
 #include "migration/migration_options.h"
 
 namespace fairfs {
@@ -39,6 +40,9 @@ class WorkerContext {
   ClientContext& client() { return client_; }
   const ClusterMap& map() const { return client_.map_cache.map(); }
   Semaphore& memory() { return memory_; }
+  // A flow is a job for reads, and a job and a disk for uploads.
+  TransferWindow& read_window() { return read_window_; }
+  TransferWindow& upload_window() { return upload_window_; }
 
   // Starts to fetch the changes of the map from this server.
   void RefreshMap() { client_.map_cache.PollShard(options_.shard_address); }
@@ -84,6 +88,8 @@ class WorkerContext {
   const MigrationOptions options_;
   ClientContext client_;
   Semaphore memory_;
+  TransferWindow read_window_{client_.executor};
+  TransferWindow upload_window_{client_.executor};
   std::map<JobId, std::weak_ptr<JobResources>> jobs_;
   std::map<DiskId, TimePoint> avoidance_end_times_;
 };

@@ -108,7 +108,14 @@ struct MigrationStatus {
   uint64_t attempt_count = 0;           // That are being written, evicted or deleted.
 };
 
+struct MigrationFailure {
+  ServerId server;
+  std::string message;  // See DescribeObjectsRequest::failure.
+};
+
 struct ClusterStatus {
+  static constexpr size_t kRequiredFieldCount = 12;
+
   ClusterMap map;
   std::vector<DiskHealth> disks;  // Parallel to `map.disks`.
   std::vector<MetadataServerStatus> metadata_servers;
@@ -125,6 +132,7 @@ struct ClusterStatus {
   // Restored bases may have lost all of their chunks, which `stripes` omits until the restore's audit has
   // ended.
   bool may_have_vanished_bases = false;
+  std::vector<MigrationFailure> migration_failures;
 };
 
 struct GetClusterStatusRequest {

@@ -46,6 +46,7 @@ struct DescribeObjectsReply {
 
 // Sent to the leader. The reply is a hint.
 struct DescribeObjectsRequest {
+  static constexpr size_t kRequiredFieldCount = 3;
   static constexpr MessageType kType = 706;
   static constexpr Access kAccess = Access::kServerOnly;
   using Reply = DescribeObjectsReply;
@@ -53,6 +54,7 @@ struct DescribeObjectsRequest {
   ServerId server;
   std::optional<Duration> backlog_age;  // Of the oldest data that the server means to migrate.
   std::vector<ObjectId> objects;        // At most kMaxInspectedObjectCount.
+  std::string failure;  // Unless it is empty, names a segment whose migration keeps failing, and the cause.
 };
 
 // A server with a backlog reports its age this often.

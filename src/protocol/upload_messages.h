@@ -1,4 +1,4 @@
-// The request that orders the uploads of many workers to one disk.
+// The requests that order the uploads of many workers to one disk, and keep them while they wait.
 #pragma once
 
 #include "protocol/chunk_messages.h"
@@ -20,6 +20,15 @@ struct UploadGrantRequest {
 
   UploadTarget target;
   ByteRange range;  // Of the chunk.
+};
+
+// Restarts the upload's kUploadTimeout. Idempotent.
+struct RenewUploadRequest {
+  static constexpr MessageType kType = 1240;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = EmptyReply;
+
+  UploadTarget target;
 };
 
 }  // namespace fairfs

@@ -11,6 +11,35 @@ namespace {
 constexpr Duration kFirstFetchTimeout = 10s;
 constexpr Duration kLastFetchTimeout = 80s;
 
+// Only a backfill waits for the window, because clients wait for the other fetches.
+Coroutine SendFetch(GroupContext& group, const FetchRequest& request, Duration timeout, TimePoint& send_time,
+                    ReplyCallback<FetchRequest> done) {
+  DiskContext& disk = group.disk;
+  uint64_t length = 0;
+  for (const ByteRange& range : request.ranges) length += range.end - range.begin;
+  std::optional<TransferWindow::Transfer> transfer;
+  if (request.job == kRepairJob) {
+    const auto acquired = co_await AwaitCallback<TransferWindow::Transfer>([&](auto resume) {
+      disk.repair_window.Acquire(request.target.disk.value, std::min<uint64_t>(length, kMaxStripeUnit),
+                                 std::move(resume));
+    });
+    transfer = *acquired;
+  }
+  send_time = disk.executor.GetTime();
+  auto reply = co_await AwaitCallback<WithPayload<FetchReply>>([&](auto resume) {
+    if (group.is_retired) return resume(group.MakeRetiredError());
+    SendRequest(disk.transport, group.GetAddress(request.target.disk), Lane::kData, request, Buffer(),
+                timeout, std::move(resume));
+  });
+  if (transfer && reply) {
+    disk.repair_window.Release(*transfer, disk.executor.GetTime() - send_time -
+                                              std::clamp<Duration>(reply->body.server_time, 0s, 1h));
+  } else if (transfer) {
+    disk.repair_window.Abort(*transfer);
+  }
+  done(std::move(reply));
+}
+
 }  // namespace
 
 Coroutine FetchExtents(std::shared_ptr<GroupContext> group, DiskId source, JobId job, ObjectId object,
@@ -23,11 +52,9 @@ Coroutine FetchExtents(std::shared_ptr<GroupContext> group, DiskId source, JobId
   while (!request.ranges.empty()) {
     if (request.id == 0) request.id = uint64_t{group->disk.disk.value + 1} << 32 | group->fetch_count++;
     if (group->is_retired) co_return done(group->MakeRetiredError());
-    const TimePoint send_time = group->disk.executor.GetTime();
-    Result<WithPayload<FetchReply>> reply = co_await AwaitCallback<WithPayload<FetchReply>>([&](auto resume) {
-      SendRequest(group->disk.transport, group->GetAddress(source), Lane::kData, request, Buffer(), timeout,
-                  std::move(resume));
-    });
+    TimePoint send_time;
+    Result<WithPayload<FetchReply>> reply = co_await AwaitCallback<WithPayload<FetchReply>>(
+        [&](auto resume) { SendFetch(*group, request, timeout, send_time, std::move(resume)); });
     if (!reply && group->disk.executor.GetTime() - send_time > timeout / 2 &&
         (timeout < kLastFetchTimeout || job == kRepairJob)) {
       // A backfill that gave up would request the same data again, behind the reads that it abandoned.

@@ -5,7 +5,7 @@
 #include <optional>
 #include <set>
 
-#include "common/executor.h"
+#include "common/transfer_window.h"
 #include "protocol/cluster_map.h"
 #include "protocol/cluster_messages.h"
 #include "protocol/remote_link.h"
@@ -32,6 +32,7 @@ struct DiskContext {
   std::map<JobId, std::weak_ptr<void>> large_plans;  // See PlanClientRead.
   std::weak_ptr<void> scrub_recheck;  // Set while a scrub reads a batch again with pins, one batch at a time.
   uint32_t catch_up_count = 0;        // In progress; they share the bytes that the disk may have in flight.
+  TransferWindow repair_window{executor};  // For backfills and chunk repairs. Each source disk is a flow.
   GrowthTracker growth;
   ReplicaRunClock run_clock;
   SettledPrefixTable settled_prefixes;

@@ -558,8 +558,11 @@ void GroupReplica::Fetch(FetchRequest request, ReplyCallback<FetchRequest> done)
   }
   if (ReplyCallback<FetchRequest> earlier = std::exchange(fetch_callbacks_[id], std::move(done)))
     return earlier(MakeError(ErrorCode::kUnavailable, "fetch {} has been repeated", id));
+  Executor& executor = group_->disk.executor;
   FetchWithRepair(group_, std::move(request),
-                  [self = shared_from_this(), id](Result<WithPayload<FetchReply>> reply) {
+                  [self = shared_from_this(), id, &executor,
+                   start_time = executor.GetTime()](Result<WithPayload<FetchReply>> reply) {
+                    if (reply) reply->body.server_time = executor.GetTime() - start_time;
                     self->fetch_callbacks_.extract(id).mapped()(std::move(reply));
                   });
 }

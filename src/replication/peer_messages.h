@@ -130,8 +130,11 @@ struct ListExtentsRequest {
 
 // The payload is the concatenated data of `pieces`.
 struct FetchReply {
+  static constexpr size_t kRequiredFieldCount = 2;
+
   std::vector<Piece> pieces;    // Damaged blocks are lost pieces.
   uint64_t end = kMaxFileSize;  // The parts of the ranges from here on did not fit in the reply.
+  Duration server_time{};       // From the arrival of the request to this reply.
 };
 
 // Returns a snapshot of `ranges`, committed or not, with its versions. A disk that has left the group

@@ -1,6 +1,7 @@
 #include "storage_server/chunk_peers.h"
 
 #include "protocol/link_messages.h"
+#include "protocol/server_time.h"
 
 namespace fairfs {
 namespace {
@@ -15,6 +16,28 @@ void ChunkPeers::Send(const Request& request, ReplyCallback<Request> done) {
   const DiskInfo& info = disk_.map.disks.at(request.disk.value);
   if (!info.is_up) return done(MakeError(ErrorCode::kUnavailable, "disk {} is down", request.disk));
   SendRequest(disk_.transport, info.address, Lane::kData, request, Buffer(), kPeerTimeout, std::move(done));
+}
+
+Coroutine ChunkPeers::SendRead(const ReadChunkRequest& request, ReplyCallback<ReadChunkRequest> done) {
+  TransferWindow& window = disk_.repair_window;
+  uint64_t& timeout_count = timeout_counts_[request.disk];
+  const uint64_t earlier_timeout_count = timeout_count;
+  const auto transfer = co_await AwaitCallback<TransferWindow::Transfer>(
+      [&](auto resume) { window.Acquire(request.disk.value, request.length, std::move(resume)); });
+  auto reply = co_await AwaitCallback<WithPayload<ReadChunkReply>>([&](auto resume) {
+    if (timeout_count == earlier_timeout_count) return Send(request, std::move(resume));
+    resume(MakeError(ErrorCode::kUnavailable, "disk {} does not answer reads", request.disk));
+  });
+  const Duration latency = disk_.executor.GetTime() - transfer->start_time;
+  if (reply) {
+    const ServiceReceipt& receipt = reply->body.receipt;
+    window.Release(*transfer,
+                   receipt.is_admitted ? std::optional(latency - GetServerTime(receipt)) : std::nullopt);
+  } else {
+    if (latency >= kPeerTimeout) ++timeout_count;
+    window.Abort(*transfer);
+  }
+  done(std::move(reply));
 }
 
 Coroutine ChunkPeers::ListChunks(DiskId holder, MemberId member, Callback<std::vector<ChunkSummary>> done) {
@@ -65,7 +88,7 @@ Coroutine ChunkPeers::ReadPiece(DiskId holder, ChunkId chunk, FileId file, ByteR
                            .accepts_damage = true};
   while (true) {
     auto reply = co_await AwaitCallback<WithPayload<ReadChunkReply>>(
-        [&](auto resume) { Send(request, std::move(resume)); });
+        [&](auto resume) { SendRead(request, std::move(resume)); });
     if (!reply) co_return done(ForwardError(reply));
     ReturnCredit(disk_.transport, disk_.map.disks[holder.value].address, reply->body.receipt.link.credit_id);
     if (reply->body.receipt.is_admitted) {

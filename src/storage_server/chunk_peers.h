@@ -42,9 +42,12 @@ class ChunkPeers {
  private:
   template <typename Request>
   void Send(const Request& request, ReplyCallback<Request> done);
+  // Waits for the disk's repair window. Fails if another read from the same disk times out meanwhile.
+  Coroutine SendRead(const ReadChunkRequest& request, ReplyCallback<ReadChunkRequest> done);
 
   DiskContext& disk_;
   LeaderClient& leader_;
+  std::map<DiskId, uint64_t> timeout_counts_;  // Of reads.
   Lifetime lifetime_;  // `leader_` belongs to the shard, which outlives a closed disk.
 };
 

@@ -26,6 +26,10 @@ ChunkService::ChunkService(Executor& executor, Dispatcher& dispatcher, RequestAd
   dispatcher.Register<UploadGrantRequest>([this](const Peer&, const UploadGrantRequest& request, auto done) {
     GrantUpload(request, std::move(done));
   });
+  dispatcher.Register<RenewUploadRequest>([this](const Peer&, const RenewUploadRequest& request, auto done) {
+    const auto found = FindUpload(request.target);
+    done(found ? Result<EmptyReply>() : ForwardError(found));
+  });
   dispatcher.RegisterWithPayload<WriteChunkRequest>(
       [this](const Peer&, auto request, Buffer payload, auto done) {
         WriteChunk(std::move(request), std::move(payload), std::move(done));
