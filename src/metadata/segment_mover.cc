@@ -32,8 +32,7 @@ constexpr size_t kMaxDoublingCount = 4;
 constexpr size_t kMaxQueuedReviewCount = 16384;
 constexpr size_t kReviewsPerSlice = 8;
 constexpr Duration kSlicePause = 1ms;
-// Reviews that start no move, or one for a link, get about 5% of the leader's time, and may save it up for
-// this long.
+// Reviews that start no move get about 5% of the leader's time, and may save it up for this long.
 constexpr Duration kPausePerReviewedEntry = 4us;
 constexpr Duration kMaxReviewBurst = 10s;
 // An object with this much of its share of the segment is left alone.
@@ -49,11 +48,11 @@ constexpr int kSealTimeoutPerLatency = 3;
 constexpr size_t kMaxSealCount = 4096;
 constexpr size_t kMaxInexactRangeCount = 256;
 // Ranks drift apart behind a slow link, and each closed gap leaves some of their writes on it.
-constexpr size_t kMaxRangeCountForLink = 1024;
+constexpr size_t kMaxRangeCountForSevereLink = 1024;
 // Bounds of the encoded moves of a segment, below which another may start. kMaxSegmentsPerRequest layouts
 // must fit in a reply.
 constexpr size_t kMaxMoveBytesForLoad = 32 * kKiB;
-constexpr size_t kMaxMoveBytesForLink = 64 * kKiB;
+constexpr size_t kMaxMoveBytesForSevereLink = 80 * kKiB;
 constexpr size_t kMaxMoveBytesForSpace = 128 * kKiB;
 
 std::optional<SegmentLayout> LoadMovableSegment(Transaction& transaction, const Result<Inode>& inode,
@@ -64,9 +63,9 @@ std::optional<SegmentLayout> LoadMovableSegment(Transaction& transaction, const 
 }
 
 bool HasRoomForMove(const SegmentLayout& layout, const MovePlan& plan) {
-  const size_t max_bytes = plan.has_full_disk ? kMaxMoveBytesForSpace
-                           : plan.is_for_link ? kMaxMoveBytesForLink
-                                              : kMaxMoveBytesForLoad;
+  const size_t max_bytes = plan.has_full_disk        ? kMaxMoveBytesForSpace
+                           : plan.is_for_severe_link ? kMaxMoveBytesForSevereLink
+                                                     : kMaxMoveBytesForLoad;
   return Encode(layout.moves).size() < max_bytes;
 }
 
@@ -352,7 +351,7 @@ void SegmentMover::ReviewSegment(const GrowingObject& growing) {
   std::optional<MovePlan> plan = is_due ? PlanSegmentMove(problem, *inode, *layout) : std::nullopt;
   if (plan && !IsWorthItsSeals(*plan, growing, *inode)) plan = PlanMinimalMove(problem, unusable_disks);
   if (!plan || !HasRoomForMove(*layout, *plan)) return ChargeReview(*layout);
-  // On uneven machines, some server is always congested.
+  // On uneven machines some server is always congested, so the rate of these moves needs a bound.
   if (plan->is_for_link) ChargeReview(*layout);
   StartMove(key, std::move(*plan), /*is_exact=*/false);
 }
@@ -449,9 +448,9 @@ void SegmentMover::LogMove(SegmentKey key) {
     if (const uint64_t end = GetBaseDataEnd(base); end != 0)
       move.held_ranges.push_back({base.range.begin, AlignUp(end, layout->stripe_unit)});
   }
-  const size_t max_range_count = move.is_exact           ? kMaxHeldRangeCount
-                                 : move.plan.is_for_link ? kMaxRangeCountForLink
-                                                         : kMaxInexactRangeCount;
+  const size_t max_range_count = move.is_exact                  ? kMaxHeldRangeCount
+                                 : move.plan.is_for_severe_link ? kMaxRangeCountForSevereLink
+                                                                : kMaxInexactRangeCount;
   std::vector<ByteRange> kept_ranges =
       MergeRanges(std::move(move.held_ranges), move.max_gap, max_range_count);
   const ByteRange range = GetSegmentRange(key.second, inode->segment_size);

@@ -26,7 +26,7 @@ constexpr double kTargetUtilization = 0.85;
 // With random arrivals of this size, a server's spare capacity is one request for each wait.
 constexpr double kRequestSize = 64 * kKiB;
 // On a fast link, the round trip hides that. A server with this wait may take twice its rate.
-constexpr double kIdleWaitSeconds = 0.005;
+constexpr double kIdleWaitSeconds = 0.01;
 constexpr double kMinWaitSeconds = 1e-4;
 constexpr double kMaxLevelGrowth = 4;
 // Slow servers must not count as typical, also if they are one of two.
@@ -36,8 +36,8 @@ constexpr Duration kPeakLevelTime = 10s;
 constexpr Duration kExpectedLevelTime = 2s;
 // A capacity approaches the estimate from a short wait in the first time. Without such a sign, it grows by a
 // factor of e in the second, while the server's wait is at most kProbeWaitRatio times the typical one.
-constexpr Duration kRecoveryTime = 2s;
-constexpr Duration kProbeTime = 15s;
+constexpr Duration kRecoveryTime = 1s;
+constexpr Duration kProbeTime = 8s;
 constexpr double kProbeWaitRatio = 1.5;
 constexpr double kMaxRecoveryRatio = 8;
 // A server that has stalled for a moment soon gets writes again, which measure it.

@@ -297,7 +297,7 @@ std::vector<Overload> FindOverloads(const MoveProblem& problem) {
         : is_in_other_pool  ? kMinAgeInOtherPool
         : is_link_congested ? ChooseMinAge(status.link, share_ratio)
                             : ChooseMinAge(GetJobLoad(problem, disk.id), *median_backlog_s, share_ratio);
-    if (min_age) overloads.push_back({disk.id, *min_age, is_unusable, is_link_congested});
+    if (min_age) overloads.push_back({disk.id, *min_age, is_unusable, is_link_congested, share_ratio});
   }
   return overloads;
 }
@@ -305,15 +305,18 @@ std::vector<Overload> FindOverloads(const MoveProblem& problem) {
 std::optional<MovePlan> PlanMove(const MoveProblem& problem) {
   DiskSet overloaded;
   bool is_for_link = false;
+  bool is_for_severe_link = false;
   for (const Overload& overload : FindOverloads(problem)) {
     overloaded.insert(overload.disk);
     is_for_link |= overload.is_link_congested;
+    is_for_severe_link |= overload.is_link_congested && overload.share_ratio > kSevereShareRatio;
   }
   if (overloaded.empty()) return std::nullopt;
   MovePlan plan = problem.is_narrow ? PlanNarrowMove(problem, overloaded)
                                     : PlanWideMove(problem, overloaded, is_for_link);
   if (plan.sealed_groups.empty() || plan.pairs.empty()) return std::nullopt;
   plan.is_for_link = is_for_link;
+  plan.is_for_severe_link = is_for_severe_link;
   plan.has_full_disk = std::ranges::any_of(
       overloaded, [&](DiskId disk) { return GetStatus(problem, disk).IsFullFor(problem.job); });
   return plan;

@@ -42,6 +42,7 @@ struct MovePlan {
   std::vector<WeightedPair> pairs;     // They get the unwritten units of those.
   bool has_full_disk = false;          // For the job, among the members of `sealed_groups`.
   bool is_for_link = false;            // One of those is on a server whose link or CPU is congested.
+  bool is_for_severe_link = false;     // Such a disk has several times its desired share.
 };
 
 bool HasWrites(const PlacementDisk& status);
@@ -54,6 +55,7 @@ struct Overload {
   Duration min_age{};
   bool is_disk_unusable = false;  // It is full, draining or slow, or flash that the job must leave.
   bool is_link_congested = false;
+  double share_ratio = 0;  // The disk's share of the segment, divided by its desired share.
 };
 
 // A segment overloads a disk that is full for the job, draining, slow or in no desired pool, and one on which

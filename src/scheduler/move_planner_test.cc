@@ -86,6 +86,23 @@ TEST_F(MovePlannerTest, ThreeServersOfALargeClusterCostOneSealForEachDisk) {
   EXPECT_FALSE(Move());
 }
 
+TEST_F(MovePlannerTest, OnlyTheGroupsOfACongestedServerAreSealedAndTheyKeepPartOfTheirShare) {
+  BuildCluster(12, 2);
+  for (PlacementDisk& status : statuses_) status.load = {};
+  statuses_[0].link = statuses_[1].link = {.factor = 0.25};
+  EXPECT_FALSE(Move());
+  statuses_[0].link.congested_wait_s = statuses_[1].link.congested_wait_s = 1;
+  const std::optional<MovePlan> plan = Move();
+  ASSERT_TRUE(plan);
+  EXPECT_TRUE(plan->is_for_severe_link);
+  ASSERT_EQ(plan->sealed_groups.size(), 2);
+  const std::vector<GroupMember>& members = map_.groups[plan->sealed_groups.front().value].members;
+  EXPECT_EQ(plan->pairs.front().primary, members[0].disk);
+  EXPECT_EQ(plan->pairs.front().secondary, members[1].disk);
+  ExpectDesiredShares(/*max_ratio=*/1.2);
+  EXPECT_FALSE(Move());
+}
+
 TEST_F(MovePlannerTest, SlowDiskIsLeftAlthoughEachPairHasADiskAboveItsShare) {
   BuildCluster(16, 24);
   map_.disks[0].is_slow = true;
