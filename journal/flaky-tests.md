@@ -96,3 +96,8 @@ file, because the kernel tears a ring down asynchronously. The simulated power l
 lease renewals took 74% of its two CPUs, and calls timed out and were repeated. On a loaded host it took 196 and 414 s of its 600 s. Four or six CPUs did not help:
 neither run ended within 400 s at a load of 180. With `-icount` the guest's clock counts instructions, and 6 of 6 runs took 61 to 68 s at a load of 70 to 140.
 The guest now has one CPU, because with two it did not boot in 2 minutes. Its checks make one call at a time.
+
+## A released cluster that was left running
+
+Three cases of `test_released_cluster.py` failed with "Address already in use", because a pytest run of another checkout had left the daemons of that archive running.
+An archive fixes its addresses, and its lock covers only one checkout. The cases passed in a private network namespace. Nothing was changed.
