@@ -17,6 +17,7 @@ constexpr Duration kStallTime = 150ms;
 constexpr uint64_t kLateClientDivisor = 8;
 constexpr size_t kMaxLateClientCount = 4096;
 constexpr Duration kMaxPredictedWait = 30s;
+constexpr double kMaxMeanLatencyRatio = 4;  // To LinkWindow::latency.
 // A payload in transit cannot be withdrawn, and its losses also hit heartbeats and leases.
 constexpr double kTransitWeight = 4;
 
@@ -189,7 +190,10 @@ Duration CreditQueue::PredictWait(JobId job) const {
 
 LinkLoad CreditQueue::GetLoad() const {
   const double bytes_per_s = rate_.Get(now_);
-  const double wait_s = ComputeMeanLatencySeconds() + static_cast<double>(waiting_bytes_) / (bytes_per_s + 1);
+  // The mean also includes the payloads of slow peers.
+  const double wait_s =
+      std::min(ComputeMeanLatencySeconds(), kMaxMeanLatencyRatio * ConvertToSeconds(window_.latency())) +
+      static_cast<double>(waiting_bytes_) / (bytes_per_s + 1);
   return {static_cast<float>(bytes_per_s),
           static_cast<float>(std::min(wait_s, ConvertToSeconds(kMaxPredictedWait))),
           window_.is_limited() && wait_s >= ConvertToSeconds(LinkWindow::kTargetQueueTime) &&

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 namespace fairfs {
 namespace {
@@ -46,6 +47,12 @@ uint32_t ComputeUnpairedWeight(const Block& block) {
   return 2 * heaviest - std::min(2 * heaviest, SumWeights(block));
 }
 
+bool HasPartnersForSuspects(const Block& block) {
+  uint32_t suspect_weight = 0;
+  for (const PairingDisk& disk : block) suspect_weight += disk.is_suspect ? disk.weight : 0;
+  return 2 * suspect_weight <= SumWeights(block);
+}
+
 // Returns the index of the disk's partner in round `seed`. Even indexes pair with odd ones, because only in a
 // bipartite graph can each disk stream the same parts of its log for all of its groups. See ReplicaRunClock.
 uint32_t GetScheduledPartner(const PairingDisk& disk, uint64_t seed) {
@@ -83,13 +90,13 @@ void MatchEqualDisks(Block& block, std::vector<WeightedPair>& pairs) {
       const PairingDisk first = block[left];
       const PairingDisk second = block[right];
       if (second.weight < first.weight * (1 - kMatchingTolerance)) break;
-      if (first.domain_index == second.domain_index) continue;
+      if (first.domain_index == second.domain_index || (first.is_suspect && second.is_suspect)) continue;
       Block rest = block;
       std::erase_if(rest,
                     [&](const PairingDisk& disk) { return disk.id == first.id || disk.id == second.id; });
       const double tolerance = rest.size() < 2 ? 0 : kMatchingTolerance * rest.front().weight;
       const uint32_t rest_unpaired_weight = ComputeUnpairedWeight(rest);
-      if (rest_unpaired_weight > unpaired_weight + tolerance) continue;
+      if (rest_unpaired_weight > unpaired_weight + tolerance || !HasPartnersForSuspects(rest)) continue;
       unpaired_weight = rest_unpaired_weight;
       pairs.push_back(BuildPair(first.id, second.id, first.weight + second.weight));
       block = std::move(rest);
@@ -102,7 +109,14 @@ void MatchEqualDisks(Block& block, std::vector<WeightedPair>& pairs) {
 // Lays the disks along a line, domain by domain, and pairs each point of its first half with the point half
 // the line further on (McNaughton's wrap-around rule). Three equal disks give a cycle.
 void WrapDisks(Block block, std::vector<WeightedPair>& pairs) {
-  std::ranges::stable_sort(block, {}, &PairingDisk::domain_index);
+  // Disks that are less than half the line apart do not pair.
+  std::set<uint32_t> suspect_domains;
+  for (const PairingDisk& disk : block) {
+    if (disk.is_suspect) suspect_domains.insert(disk.domain_index);
+  }
+  std::ranges::stable_sort(block, {}, [&](const PairingDisk& disk) {
+    return std::pair(suspect_domains.contains(disk.domain_index), disk.domain_index);
+  });
   const uint32_t unpaired_weight = ComputeUnpairedWeight(block);
   const uint32_t total_weight = SumWeights(block);
   std::vector<uint32_t> ends;  // Lengths are doubled, so that the middle is an integer.

@@ -172,12 +172,12 @@ std::vector<double> ComputeDiskShares(const MoveProblem& problem) {
 // has its desired share.
 double ComputeRetainedShare(const MoveProblem& problem, const DiskSet& overloaded,
                             const std::vector<double>& disk_shares, GroupId group, double share) {
-  double fraction = GetMembers(problem, group).size() == 2 ? 1 : 0;
-  for (const GroupMember& member : GetMembers(problem, group)) {
-    if (overloaded.contains(member.disk))
-      fraction = std::min(fraction, problem.desired.GetShare(member.disk) / disk_shares[member.disk.value]);
-  }
-  return fraction * share;
+  const std::vector<GroupMember>& members = GetMembers(problem, group);
+  const auto is_overloaded = [&](const GroupMember& member) { return overloaded.contains(member.disk); };
+  // Of two congested partners, one may only be waiting for the other.
+  if (members.size() != 2 || std::ranges::count_if(members, is_overloaded) != 1) return 0;
+  const DiskId disk = std::ranges::find_if(members, is_overloaded)->disk;
+  return share * std::min(1.0, problem.desired.GetShare(disk) / disk_shares[disk.value]);
 }
 
 // Gives the nearby disks their desired pairs and shares. The rest of the moved share goes to distant pairs.

@@ -103,6 +103,17 @@ TEST_F(MovePlannerTest, OnlyTheGroupsOfACongestedServerAreSealedAndTheyKeepPartO
   EXPECT_FALSE(Move());
 }
 
+TEST_F(MovePlannerTest, TwoCongestedPartnersAreSeparated) {
+  BuildCluster(12, 1);
+  const DiskId first = map_.groups.front().members[0].disk;
+  const DiskId second = map_.groups.front().members[1].disk;
+  statuses_[first.value].link = statuses_[second.value].link = {.factor = 0.1F, .congested_wait_s = 1};
+  for (const std::vector<WeightedPair>& pairs : {PlacePairs(), Move().value().pairs}) {
+    for (const WeightedPair& pair : pairs)
+      EXPECT_NE(std::minmax(pair.primary, pair.secondary), std::minmax(first, second));
+  }
+}
+
 TEST_F(MovePlannerTest, SlowDiskIsLeftAlthoughEachPairHasADiskAboveItsShare) {
   BuildCluster(16, 24);
   map_.disks[0].is_slow = true;

@@ -38,6 +38,7 @@ constexpr double kToleratedBacklogRatio = 2;
 constexpr double kScarceFreeFraction = 0.15;
 // A server that is too slow even for this weight gets nothing.
 constexpr double kMinProbeWeight = 0.4;
+constexpr double kMaxSuspectLinkFactor = 0.5;
 constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
 
 bool IsAllowed(const DiskInfo& disk, const LayoutPolicy& policy) {
@@ -200,6 +201,7 @@ Result<std::vector<WeightedPair>> PairAllowedDisks(const ClusterMap& map,
     // A slow disk would add little bandwidth, and the longest waits.
     const bool is_avoided = !request.disk_preferences.empty() && map.disks[disks[index].id.value].is_slow;
     disks[index].weight = is_avoided ? 0 : ScaleWeight(weights[index], disk_statuses[index]->link.factor);
+    disks[index].is_suspect = disk_statuses[index]->link.factor < kMaxSuspectLinkFactor;
   }
   if (!request.disk_preferences.empty()) ReduceStalledWeights(disk_statuses, request, disks);
 
