@@ -8,6 +8,7 @@ The developers, testers, reviewers and auditors that these files mention are mod
 
 - [Global fairness: what is taken from dmClock and what is changed](dmclock.md)
 - [Scheduling a server's link](link-scheduling.md)
+- [Placement around slow servers](slow-servers.md)
 - [One tag rule](one-tag-rule.md)
 - [Late timers in the counter exchange](late-counter-rounds.md)
 - [Shares and the 2 s bound together](pacing.md)
