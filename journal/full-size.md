@@ -50,3 +50,8 @@ The machines mostly waited, so the remedy is coordination, not less CPU time for
 | Writes do not avoid a server whose link or CPU is slow | HANG605 | Open |
 | Weights have no effect where links are the limit | SHARE601 | Open |
 | Three workers migrated about 140 MiB/s on the idle cluster, with 79 GiB waiting | | Not traced |
+
+## Question for release 0.5.0
+
+With link scheduling, placement by links and the map's new distribution, what part of the relay's rate does the main job get on 64 servers, how long are its slowest write and another job's `mkdir`,
+what do a cut-off and a destroyed server cost, and does the cluster return from a full restart? Sixteen servers [did not show](full-size-cpu.md) the leader's load, or the slowest of 64 servers.
