@@ -23,6 +23,7 @@ namespace fairfs {
 namespace {
 
 constexpr uint32_t kOpenReplySegmentCount = 3;
+constexpr uint32_t kMaxWritersForOpenLayouts = 16;
 
 // The capability grants what `handle` does.
 FileView BuildView(Operation& operation, const Inode& inode, const HandleRecord& handle,
@@ -319,6 +320,8 @@ void StoreHandle(Operation& operation, const OpenRequest& request, Inode& inode,
 
 // The short segments count only as far as the file's size reaches.
 uint32_t CountOpenReplySegments(const Inode& inode) {
+  // Moves make the layouts of a shared file large, and a client fetches them once for all of its ranks.
+  if (inode.writer_count > kMaxWritersForOpenLayouts) return 1;
   return std::clamp<uint64_t>(GetSegmentIndex(inode.attributes.size, inode.segment_size) + 1,
                               kOpenReplySegmentCount,
                               kOpenReplySegmentCount + inode.segment_size.CountShortSegments());

@@ -54,6 +54,10 @@ constexpr size_t kMaxRangeCountForSevereLink = 1024;
 constexpr size_t kMaxMoveBytesForLoad = 32 * kKiB;
 constexpr size_t kMaxMoveBytesForSevereLink = 80 * kKiB;
 constexpr size_t kMaxMoveBytesForSpace = 128 * kKiB;
+// Each writing client fetches the layout after a move. Moves for mild congestion keep that below this rate.
+constexpr double kLayoutBytesPerSecond = 3 * kMiB;
+constexpr uint32_t kExpectedClientCount = 64;
+constexpr Duration kMaxLayoutFetchTime = 2s;
 
 std::optional<SegmentLayout> LoadMovableSegment(Transaction& transaction, const Result<Inode>& inode,
                                                 uint32_t index) {
@@ -353,6 +357,7 @@ void SegmentMover::ReviewSegment(const GrowingObject& growing) {
   if (!plan || !HasRoomForMove(*layout, *plan)) return ChargeReview(*layout);
   // On uneven machines some server is always congested, so the rate of these moves needs a bound.
   if (plan->is_for_link) ChargeReview(*layout);
+  if (plan->is_for_link && !plan->is_for_severe_link && now < layout_fetch_end_time_) return;
   StartMove(key, std::move(*plan), /*is_exact=*/false);
 }
 
@@ -469,6 +474,11 @@ void SegmentMover::LogMove(SegmentKey key) {
   StoreSegment(transaction, *inode, *layout);
   const size_t byte_count = transaction.Submit();
   ++move_count_;
+  const double fetched_bytes =
+      static_cast<double>(byte_count) * std::min(inode->writer_count, kExpectedClientCount);
+  layout_fetch_end_time_ =
+      std::clamp(layout_fetch_end_time_, executor_.GetTime(), executor_.GetTime() + kMaxLayoutFetchTime) +
+      ConvertFromSeconds(fetched_bytes / kLayoutBytesPerSecond);
   spdlog::debug("segment {} of file {} moves from {} groups to {}; its layout has {} moves and {} bytes",
                 key.second, key.first, layout->moves.back().sealed_groups.size(), move.plan.pairs.size(),
                 layout->moves.size(), byte_count);

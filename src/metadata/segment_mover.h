@@ -97,6 +97,8 @@ class SegmentMover {
   uint64_t poll_count_ = 0;
   TimePoint search_end_time_ = TimePoint::min();
   TimePoint review_pause_end_time_ = TimePoint::min();  // ChargeReview advances it.
+  TimePoint layout_fetch_end_time_ =
+      TimePoint::min();  // Until then, writers may fetch the layouts of earlier moves.
   std::deque<GrowingObject> reviews_;
   std::map<SegmentKey, ReviewState> review_states_;
   std::map<SegmentKey, Move> moves_;

@@ -18,7 +18,9 @@ constexpr size_t kMaxSampleCount = 1024;
 constexpr Duration kDrainInterval = 1s;
 // A drain leaves a quarter of the queue, so after a long one it is soon repeated.
 constexpr Duration kShortDrainInterval = 250ms;
-constexpr Duration kUnusedLimitTimeout = 5s;
+constexpr Duration kMinUnusedLimitTimeout = 400ms;
+constexpr Duration kMaxUnusedLimitTimeout = 6400ms;
+constexpr Duration kLimitReturnTime = 2s;
 constexpr Duration kMaxRememberedLatency = 2s;
 constexpr double kMaxGrowthFactor = 1.5;
 constexpr double kMinShrinkFactor = 0.5;
@@ -103,6 +105,9 @@ void LinkWindow::AdjustWindow(TimePoint now, double bytes_per_s) {
 
 void LinkWindow::Limit(TimePoint now, double bytes_per_s) {
   is_limited_ = true;
+  unused_limit_timeout_ = now < lift_time_ + kLimitReturnTime + unused_limit_timeout_
+                              ? std::min(2 * unused_limit_timeout_, kMaxUnusedLimitTimeout)
+                              : kMinUnusedLimitTimeout;
   is_draining_ = false;
   bytes_ = std::max<double>(kMinBytes, bytes_per_s * ConvertToSeconds(base_latency_ + 2 * kTargetQueueTime));
   samples_.clear();
@@ -112,9 +117,10 @@ void LinkWindow::Limit(TimePoint now, double bytes_per_s) {
 
 void LinkWindow::LiftUnusedLimit(TimePoint now) {
   if (!is_limited_ ||
-      now - shortage_time_ < kUnusedLimitTimeout + 16 * std::min(latency_, kMaxRememberedLatency))
+      now - shortage_time_ < unused_limit_timeout_ + 16 * std::min(latency_, kMaxRememberedLatency))
     return;
   is_limited_ = false;
+  lift_time_ = now;
   samples_.clear();
 }
 

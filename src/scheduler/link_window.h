@@ -32,7 +32,7 @@ class LinkWindow {
   void Limit(TimePoint now, double bytes_per_s);
   // A payload waits for the window.
   void RecordShortage(TimePoint now) { shortage_time_ = now; }
-  // Ends the limit if no payload has waited for a long time.
+  // Ends the limit if no payload has waited for a time, which doubles whenever the limit soon returns.
   void LiftUnusedLimit(TimePoint now);
 
  private:
@@ -54,6 +54,8 @@ class LinkWindow {
   TimePoint interval_start_time_;
   TimePoint drain_time_;  // Of the next one.
   TimePoint shortage_time_;
+  Duration unused_limit_timeout_{};
+  TimePoint lift_time_ = TimePoint::min();
 };
 
 }  // namespace fairfs

@@ -181,6 +181,8 @@ TEST_F(LinkSchedulingTest, ReadsLeaveAServerWhoseLinkBecomesSlow) {
   StartJobs();
   executor_.RunFor(2s);
   cluster_.SetLinkRate(ServerId{1}, kLinkBytesPerSecond / 10);
+  Measure(4s);
+  EXPECT_LT(job.max_latency, 3s);
   Measure(6s);
   EXPECT_LT(job.max_latency, 2s);
   // Its partners may hold the only other copy of all its data.
