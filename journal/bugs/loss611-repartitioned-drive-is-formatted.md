@@ -9,4 +9,7 @@
 - **Missed at first.** A drive that was never drained keeps a superblock in every partition below the header of mdadm or mkswap, which counted as damage (`test_reused_undrained_drive_is_overwritten.py`, also with `--swap`).
   Now a divided drive is refused for any signature in `disk/foreign_signature.cc`, or for foreign bytes in more than one block. An undivided disk is refused for a signature beside its only superblock.
   Tests: `ForeignHeaderOnADiskInUseIsRefusedUnchanged` and `RaidHeaderBesideASuperblockIsRefusedUnchanged`. Cost: a flash drive with two corrupt blocks in its first 512 KiB is refused and not repaired.
+- **Missed next.** sfdisk keeps the first 440 bytes, so both superblocks of an undivided disk stayed valid, and the table was erased as a stale copy. The first script zeroed those bytes, and now keeps them.
+  Both blocks are now always searched for signatures, outside the bytes of a valid superblock. Tests: `test_dos_table_on_undivided_disk_is_overwritten.py` and `PartitionTableInAValidSuperblockIsRefusedUnchanged`.
+  Cost: a torn superblock of over 510 bytes can resemble a two-byte signature by chance, and the disk is then refused.
 - **Limit.** An unknown header of one block cannot be told from one damaged copy, which must be repaired. A program that changes none of the first blocks is not noticed.

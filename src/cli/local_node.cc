@@ -1,12 +1,16 @@
 #include <absl/hash/hash.h>
 #include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
 #include <linux/limits.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
 #include <cstdio>
 #include <filesystem>
+#include <span>
 
 #include "cli/local_io.h"
 #include "cli/tree_node.h"
@@ -48,6 +52,41 @@ Result<std::string> ReadText(size_t max_size, std::string_view action, const std
   const ssize_t length = fill(buffer.get(), max_size);
   FAIRFS_RETURN_IF_ERROR(CheckSystemCall(length < 0 ? -1 : 0, action, path));
   return std::string(buffer.get(), length);
+}
+
+// Uses FS_IOC_GETFSUUID of Linux 6.9, which older headers lack.
+std::optional<std::string> QueryFileSystemUuid(int descriptor) {
+  struct FileSystemUuid {
+    uint8_t length = 0;
+    std::array<uint8_t, 16> bytes{};
+  } uuid;
+  if (ioctl(descriptor, _IOR(0x15, 0, FileSystemUuid), &uuid) != 0 || uuid.bytes == FileSystemUuid().bytes)
+    return std::nullopt;
+  const auto join = [&](size_t offset, size_t length) {
+    return fmt::format("{:02x}", fmt::join(std::span(uuid.bytes).subspan(offset, length), ""));
+  };
+  return fmt::format("{}-{}-{}-{}-{}", join(0, 4), join(4, 2), join(6, 2), join(8, 2), join(10, 6));
+}
+
+std::optional<std::string> FindUdevUuid(dev_t device_number) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/dev/disk/by-uuid", error), end; !error && entry != end;
+       entry.increment(error)) {
+    struct stat status {};
+    if (stat(entry->path().c_str(), &status) == 0 && status.st_rdev == device_number)
+      return entry->path().filename();
+  }
+  return std::nullopt;
+}
+
+// f_fsid is the last choice, because XFS and FAT derive it from the device number, which drives share in
+// turn.
+Result<std::string> FindFileSystemId(int descriptor, dev_t device_number, const std::string& path) {
+  if (std::optional<std::string> uuid = QueryFileSystemUuid(descriptor)) return *uuid;
+  if (std::optional<std::string> uuid = FindUdevUuid(device_number)) return *uuid;
+  struct statvfs status {};
+  FAIRFS_RETURN_IF_ERROR(CheckSystemCall(fstatvfs(descriptor, &status), "inspect", path));
+  return fmt::format("{:x}", status.f_fsid);
 }
 
 }  // namespace
@@ -93,16 +132,25 @@ Result<std::string> LocalNode::DescribeOrigin(const std::string& canonical_path)
       {"beegfs", "ceph", "cifs", "fuse.ceph-fuse", "fuse.fairfs", "fuse.glusterfs", "gpfs", "lustre", "nfs",
        "nfs4", "panfs", "pvfs2", "smb3", "wekafs"});
   const std::optional<MountEntry> mount = FindMountEntry(descriptor());
-  std::string host = "host " + GetHostName();
   // In a chroot, the table may lack the mount.
-  if (!mount || !canonical_path.starts_with(mount->mount_point)) return host;
+  const bool has_mount = mount && canonical_path.starts_with(mount->mount_point);
+  std::string origin;
+  if (has_mount && std::ranges::count(kNetworkTypes, mount->type) != 0) {
+    origin = mount->source;
+  } else {
+    // Removable drives take turns at one mount point. An O_PATH descriptor accepts no ioctl.
+    const Result<FileDescriptor> input = OpenForReading();
+    const Result<std::string> id = FindFileSystemId(input ? input->get() : descriptor(), device_, path_);
+    if (!id) return ForwardError(id);
+    origin = fmt::format("host {}, file system {}", GetHostName(), *id);
+  }
+  if (!has_mount) return origin;
   // Bind mounts can put different directories of one file system at the same path.
   const std::string inner_path =
       std::filesystem::path(
           fmt::format("{}/{}/", mount->root, canonical_path.substr(mount->mount_point.size())))
           .lexically_normal();
-  const bool is_shared = std::ranges::count(kNetworkTypes, mount->type) != 0;
-  return fmt::format("{}, directory {}", is_shared ? mount->source : host, inner_path);
+  return fmt::format("{}, directory {}", origin, inner_path);
 }
 
 Result<LocalNode> LocalNode::Refresh() const {

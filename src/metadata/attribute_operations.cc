@@ -19,7 +19,8 @@ Result<void> CheckOwnerChange(const CallerCredentials& credentials, const Inode&
     return {};
   FAIRFS_RETURN_IF_ERROR(CheckOwner(credentials, inode));
   if (credentials.uid == attributes.uid && uid == attributes.uid) {
-    if (gid == attributes.gid || IsGroupMember(credentials, gid) || credentials.has_unknown_groups) return {};
+    // The kernel's check proves no unknown group: it also accepts the inode's cached gid, which may be stale.
+    if (gid == attributes.gid || IsGroupMember(credentials, gid)) return {};
     if (std::ranges::count(credentials.unverified_groups, gid) != 0)
       return MakeUnverifiedGroupError(credentials.uid);
   }
@@ -43,6 +44,13 @@ Result<void> ChangeOwner(Operation& operation, Inode& inode, uint32_t uid, uint3
   });
 }
 
+// The kernel's check proves no unknown group, because it uses the inode's cached gid, which may be stale. The
+// bit of a directory only passes on its gid.
+bool MayKeepSetGroupIdBit(const CallerCredentials& credentials, const Inode& inode) {
+  return (credentials.has_unknown_groups && inode.IsDirectory()) ||
+         MaySetGroupId(credentials, inode.attributes.gid);
+}
+
 Result<void> ChangeMode(Operation& operation, Inode& inode, uint32_t mode) {
   const CallerCredentials& credentials = operation.credentials();
   const FileAttributes& attributes = inode.attributes;
@@ -51,9 +59,7 @@ Result<void> ChangeMode(Operation& operation, Inode& inode, uint32_t mode) {
   }
   FAIRFS_RETURN_IF_ERROR(CheckOwner(credentials, inode));
   FAIRFS_RETURN_IF_ERROR(CheckGroupIdVerified(credentials, attributes.gid, mode));
-  // The kernel has already cleared the bit unless the process is in the group.
-  const bool may_set_group_id = credentials.has_unknown_groups || MaySetGroupId(credentials, attributes.gid);
-  SetMode(inode, may_set_group_id ? mode : mode & ~S_ISGID);
+  SetMode(inode, MayKeepSetGroupIdBit(credentials, inode) ? mode : mode & ~S_ISGID);
   if (inode.writer_uid.value_or(credentials.uid) == credentials.uid || inode.writer_count == 0) return {};
   // Another user can write at any moment, which would clear the set-id bits.
   const uint32_t requested_mode = attributes.mode;
@@ -125,10 +131,7 @@ Result<EmptyReply> SetAcl(Operation& operation, const SetExtendedAttributeReques
                      "inode {} is not a directory, so it cannot have a default ACL", inode->GetId());
   }
   FAIRFS_RETURN_IF_ERROR(CheckOwner(operation.credentials(), *inode));
-  // The kernel does not decide this for the mount, but the bit of a directory grants no privilege.
-  const bool keeps_group_id = (operation.credentials().has_unknown_groups && inode->IsDirectory()) ||
-                              MaySetGroupId(operation.credentials(), inode->attributes.gid);
-  if (!is_default && !acl->empty() && !keeps_group_id) {
+  if (!is_default && !acl->empty() && !MayKeepSetGroupIdBit(operation.credentials(), *inode)) {
     FAIRFS_RETURN_IF_ERROR(
         CheckGroupIdVerified(operation.credentials(), inode->attributes.gid, inode->attributes.mode));
     inode->attributes.mode &= ~S_ISGID;

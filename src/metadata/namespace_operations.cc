@@ -33,8 +33,10 @@ Result<void> CheckEntryWritable(const CallerCredentials& credentials, const Reso
 Result<void> CheckLinkable(const CallerCredentials& credentials, const Inode& inode) {
   const FileAttributes& attributes = inode.attributes;
   const bool is_set_id = (attributes.mode & S_ISUID) != 0 || (~attributes.mode & (S_ISGID | S_IXGRP)) == 0;
-  if (CheckOwner(credentials, inode) || (attributes.type == FileType::kRegular && !is_set_id &&
-                                         IsAccessGranted(credentials, inode, R_OK | W_OK))) {
+  CallerCredentials known = credentials;
+  known.has_unknown_groups = false;  // The kernel has checked nothing if that setting is 0.
+  if (CheckOwner(credentials, inode) ||
+      (attributes.type == FileType::kRegular && !is_set_id && IsAccessGranted(known, inode, R_OK | W_OK))) {
     return {};
   }
   FAIRFS_RETURN_IF_ERROR(CheckGroupsVerified(credentials, inode, R_OK | W_OK));

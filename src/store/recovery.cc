@@ -29,6 +29,14 @@ Result<Manifest> DecodeManifest(std::string_view bytes, const Geometry& geometry
   return manifest;
 }
 
+// Searches the bytes of `block` that `superblock`, its decoded contents, does not cover. A partitioning tool
+// keeps the first 440 bytes, so a valid superblock can precede a partition table.
+std::optional<std::string_view> FindSignatureOutsideSuperblock(std::string_view block, uint64_t address,
+                                                               const Result<Superblock>& superblock) {
+  const size_t length = superblock ? EncodeSuperblock(*superblock).view().find_last_not_of('\0') + 1 : 0;
+  return FindForeignSignature(block.substr(length), address + length);
+}
+
 }  // namespace
 
 class Recovery {
@@ -105,8 +113,10 @@ class Recovery {
       // One copy can survive a partition table or another program's header, which no torn write resembles.
       const bool is_other_foreign = blocks[1 - newest] && !copies[1 - newest] &&
                                     copies[1 - newest].error().code == ErrorCode::kNotFound;
-      for (uint32_t index = 0; is_other_foreign && index < kSuperblockCount; ++index) {
-        if (const auto header = FindForeignSignature(blocks.at(index)->view(), index * kBlockSize))
+      for (uint32_t index = 0; index < kSuperblockCount; ++index) {
+        if (!blocks.at(index)) continue;
+        if (const auto header = FindSignatureOutsideSuperblock(blocks.at(index)->view(), index * kBlockSize,
+                                                               copies.at(index)))
           return Finish(MakeError(ErrorCode::kInvalidArgument, "the disk has {}", *header));
       }
       if (is_other_foreign && copies[newest]->is_retired) {

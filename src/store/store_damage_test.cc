@@ -369,6 +369,15 @@ TEST_F(StoreDamageTest, PartitionTableBesideASuperblockIsRefusedUnchanged) {
   EXPECT_EQ(device->counters().write_count, 0);
 }
 
+TEST_F(StoreDamageTest, PartitionTableInAValidSuperblockIsRefusedUnchanged) {
+  WritePieces(2);
+  Close();
+  std::string block(store::EncodeSuperblock(ReadSuperblock()).view());
+  WriteDurably(0, Buffer::CopyFrom(block.replace(510, 2, "\x55\xaa")));
+  EXPECT_ERROR(Open(), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(device->counters().write_count, 0);
+}
+
 TEST_F(StoreDamageTest, RaidHeaderBesideASuperblockIsRefusedUnchanged) {
   WritePieces(2);
   Close();
