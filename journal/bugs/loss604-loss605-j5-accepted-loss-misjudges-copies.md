@@ -34,7 +34,7 @@ No new segment uses a group with an accepted loss, which may have the object of 
 **Tests.** `LostGroupTest.{OldCopyDoesNotUndoTheTruncationOfAClosedFile, NewSegmentDoesNotInheritTheOldCopyOfARemovedOne}`, and `restore/accept_loss_undoes_truncation`.
 
 **Costs.** 8 bytes in each inode. An open for writing of a file that was ever truncated or restored reads its last layout. The extra truncation waits for the groups of that segment,
-and the restore of an earlier backup treats it like any other: the segment's holes give `EIO`.
+and if it finds old data, the restore of an earlier backup treats it like any other (WRONG714).
 
 **Still open** (`restore/accept_loss_undoes_truncation --open`). A file that has a writer during `accept-loss` has no exact size, and data past its logged size may be acknowledged.
 By reading, the same holds for a file that awaits the audit of a restore, and for an unmigrated hole that a file got after its truncation and before the loss.

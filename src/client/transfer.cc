@@ -386,39 +386,44 @@ class ReadTransfer final : public Transfer {
         [this, self = shared_from_this(), piece](const StorageRequest& sent, Result<StorageReply> reply) {
           if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
           RecordReply();
-          HandleData(piece, std::move(*reply));
+          const GroupInfo* group = context().map_cache.map().FindGroup(sent.target.object.group);
+          HandleData(piece, std::move(*reply), group != nullptr && group->lost_version != 0);
         });
   }
 
   void HandleHole(Piece piece) override {
     const uint64_t generation = access().file->layouts->generation();
     if (std::exchange(piece.generation, generation) != generation) piece.settled_size = 0;
-    HandleData(piece, {});
+    HandleData(piece, {}, /*has_accepted_loss=*/false);
   }
 
   // The data is valid up to any size that the file is known to have had when it was read. Within one
   // generation the size never falls, so if a later query finds no larger size, the file ended there.
   // Otherwise the bytes may have been written meanwhile, and are read again.
-  void HandleData(Piece piece, StorageReply reply) {
+  // After an accepted loss, the group may have data from before a truncation, which proves no size. The
+  // generation rises before the file can grow over such data.
+  void HandleData(Piece piece, StorageReply reply, bool has_accepted_loss) {
     uint64_t known_size = piece.settled_size;
     if (piece.known_size_generation == piece.generation) known_size = std::max(known_size, piece.known_size);
-    if (reply.valid_length != 0) known_size = std::max(known_size, piece.offset + reply.valid_length);
+    const uint64_t valid_end = reply.valid_length == 0 ? 0 : piece.offset + reply.valid_length;
+    if (!has_accepted_loss) known_size = std::max(known_size, valid_end);
     if (known_size >= piece.GetEnd()) return DeliverData(piece, known_size, reply);
-    access().file->sizes->Query(*access().handle, deadline(),
-                                [=, this, self = shared_from_this(),
-                                 reply = std::move(reply)](Result<SizeSnapshot> snapshot) mutable {
-                                  if (!snapshot) return FailPiece(piece, std::move(snapshot.error()));
-                                  access().file->layouts->ObserveGeneration(snapshot->generation);
-                                  access().file->settled_size->Record(snapshot->generation,
-                                                                      snapshot->settled_size);
-                                  const uint64_t size = snapshot->attributes.size;
-                                  if (size <= piece.offset) return DeliverData(piece, size, reply);
-                                  if (snapshot->generation == piece.generation && size <= known_size)
-                                    return DeliverData(piece, known_size, reply);
-                                  piece.known_size = size;
-                                  piece.known_size_generation = snapshot->generation;
-                                  RetryPiece(piece);
-                                });
+    access().file->sizes->Query(
+        *access().handle, deadline(),
+        [=, this, self = shared_from_this(),
+         reply = std::move(reply)](Result<SizeSnapshot> snapshot) mutable {
+          if (!snapshot) return FailPiece(piece, std::move(snapshot.error()));
+          access().file->layouts->ObserveGeneration(snapshot->generation);
+          access().file->settled_size->Record(snapshot->generation, snapshot->settled_size);
+          const uint64_t size = snapshot->attributes.size;
+          if (size <= piece.offset) return DeliverData(piece, size, reply);
+          known_size = std::max(known_size, std::min(size, valid_end));
+          if (snapshot->generation == piece.generation && std::min(size, piece.GetEnd()) <= known_size)
+            return DeliverData(piece, known_size, reply);
+          piece.known_size = size;
+          piece.known_size_generation = snapshot->generation;
+          RetryPiece(piece);
+        });
   }
 
   // A write in flight may be about to fill a hole in `piece`.
@@ -453,8 +458,9 @@ class ReadTransfer final : public Transfer {
                                              hole_end, access().handle->file())});
       }
     }
-    if (reply.is_copied) return EndPiece(piece);
-    if (reply.payload.empty()) {
+    if (reply.is_copied) {
+      std::memset(piece.data + (end - piece.offset), 0, piece.GetEnd() - end);
+    } else if (reply.payload.empty()) {
       std::memset(piece.data, 0, end - piece.offset);
     } else {
       std::memcpy(piece.data, reply.payload.data(), end - piece.offset);

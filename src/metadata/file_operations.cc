@@ -159,7 +159,10 @@ void StartTruncation(Operation& operation, Inode& inode, uint64_t size, std::opt
 bool TrimOldData(Operation& operation, Inode& inode, uint64_t max_size = kMaxFileSize) {
   if (!MayHaveOldDataPastSize(operation, inode)) return false;
   inode.trimmed_map_version = operation.cluster.map().version;
-  StartTruncation(operation, inode, std::min(max_size, inode.attributes.size), /*old_size=*/std::nullopt);
+  const uint64_t size = inode.attributes.size;
+  // If `old_size` equals the size, FileTruncator changes only the objects that have data past it.
+  StartTruncation(operation, inode, std::min(max_size, size),
+                  max_size < size ? std::nullopt : std::optional(size));
   return true;
 }
 

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "common/concurrent_loop.h"
 #include "metadata/bases.h"
+#include "metadata/data_end_query.h"
 
 namespace fairfs {
 namespace {
@@ -14,11 +16,16 @@ constexpr size_t kMaxBacklog = 16384;
 constexpr size_t kMaxBacklogForFirstStep = 4 * kMaxBacklog;
 // The event loop serves heartbeats and requests between slices.
 constexpr size_t kStepsPerSlice = 16;
+constexpr size_t kQueryConcurrency = 32;
+constexpr Duration kQueryRetryDelay = 200ms;
+
+// True if the truncation only removes the data that an accepted loss may have left past the file's size.
+bool KeepsSize(const TruncationRecord& record) { return record.old_size == record.size; }
 
 // Returns the groups whose objects of the segment must be trimmed and fenced.
 std::vector<GroupId> ListAffectedGroups(const SegmentLayout& layout, SegmentSize segment_size,
                                         const TruncationRecord& record) {
-  if (!record.old_size || layout.generation != 0) return ListLayoutGroups(layout);
+  if (!record.old_size || KeepsSize(record) || layout.generation != 0) return ListLayoutGroups(layout);
   // No unit past `old_size` has data or a write in flight, and a client that reads a hole there asks the
   // leader for the size. One unit is always included, whose generation shows the truncation to an audit.
   const ByteRange segment = GetSegmentRange(layout.index, segment_size);
@@ -32,6 +39,7 @@ FileTruncator::FileTruncator(SpeculativeState& state, Transport& transport, cons
                              std::vector<Address> follower_addresses, TruncationObserver on_truncated)
     : state_(state),
       executor_(state.executor()),
+      transport_(transport),
       map_(map),
       on_truncated_(std::move(on_truncated)),
       sender_(executor_, transport, map, std::move(follower_addresses), [this] { ScheduleSteps(); }) {
@@ -95,7 +103,8 @@ void FileTruncator::StartStep(FileId file, JobId job) {
   const uint64_t record_batch = transaction.required_batch();
   std::vector<ObjectId> objects;
   std::vector<uint32_t> indexes;
-  if (const Result<Inode> inode = LoadInode(transaction, file)) {
+  const Result<Inode> inode = LoadInode(transaction, file);
+  if (inode) {
     for (const SegmentLayout& layout :
          LoadSegments(transaction, *inode, GetSegmentIndex(record->size, inode->segment_size),
                       record->end_index, kSegmentsPerStep, ScanOrder::kDescending)) {
@@ -104,7 +113,6 @@ void FileTruncator::StartStep(FileId file, JobId job) {
         objects.push_back({group, file, layout.index});
     }
   }
-  unconfirmed_object_count_ += objects.size();
   Task finish = [this, file, job, indexes = std::move(indexes)] {
     if (RecordTruncatedSegments(file, indexes)) {
       truncating_files_.erase(file);
@@ -114,14 +122,58 @@ void FileTruncator::StartStep(FileId file, JobId job) {
     }
     EndStep(job);
   };
-  // Data must not be destroyed for a truncation that a change of leader could still undo.
-  state_.WaitUntilConfirmed(
-      record_batch, lifetime_.Guard([this, objects = std::move(objects), record = *record,
-                                     finish = std::move(finish)](const Result<void>& confirmed) mutable {
-        unconfirmed_object_count_ -= objects.size();
-        if (confirmed)
-          sender_.TruncateObjects(record.job, objects, record.generation, record.size, std::move(finish));
-      }));
+  auto truncate = [this, file, job, record_batch, record = *record,
+                   finish = std::move(finish)](Result<std::vector<ObjectId>> selected) mutable {
+    if (!selected) {
+      executor_.ScheduleAfter(kQueryRetryDelay, lifetime_.Guard([this, file, job] { QueueStep(file, job); }));
+      return EndStep(job);
+    }
+    unconfirmed_object_count_ += selected->size();
+    // Data must not be destroyed for a truncation that a change of leader could still undo, or that a later
+    // leader had completed before the objects were selected.
+    state_.WaitUntilConfirmed(
+        record_batch, lifetime_.Guard([this, objects = std::move(*selected), record,
+                                       finish = std::move(finish)](const Result<void>& confirmed) mutable {
+          unconfirmed_object_count_ -= objects.size();
+          if (confirmed)
+            sender_.TruncateObjects(record.job, objects, record.generation, record.size, std::move(finish));
+        }));
+  };
+  if (!inode || !KeepsSize(*record)) return truncate(std::move(objects));
+  SelectObjectsWithOldData(std::move(objects), *record, inode->segment_size, inode->NeedsAudit(),
+                           std::move(truncate));
+}
+
+void FileTruncator::SelectObjectsWithOldData(std::vector<ObjectId> objects, const TruncationRecord& record,
+                                             SegmentSize segment_size, bool is_restored,
+                                             Callback<std::vector<ObjectId>> done) {
+  const size_t count = objects.size();
+  const auto selected = std::make_shared<std::vector<ObjectId>>();
+  auto query = [=, this, objects = std::move(objects)](size_t index, Callback<void> next) {
+    const ObjectId object = objects[index];
+    // The segment leaves the layout, so its objects must refuse the clients that have cached it.
+    if (object.segment != 0 && GetSegmentRange(object.segment, segment_size).begin >= record.size) {
+      selected->push_back(object);
+      return next({});
+    }
+    if (is_restored) return next({});  // Data past the size may have been written after the backup.
+    if (map_.FindGroup(object.group) == nullptr)
+      return next(MakeError(ErrorCode::kUnavailable, "group {} is not committed", object.group));
+    QueryDataEnd(transport_, lifetime_, map_, object, record.generation,
+                 [=, next = std::move(next)](const Result<DataEndReply>& reply) mutable {
+                   if (!reply && reply.error().code != ErrorCode::kCorrupt &&
+                       reply.error().code != ErrorCode::kStaleHandle)
+                     return next(ForwardError(reply));
+                   // An earlier attempt, which has raised the generation, may have reached only one member.
+                   if (!reply || reply->data_end > record.size || reply->generation == record.generation)
+                     selected->push_back(object);
+                   next({});
+                 });
+  };
+  RunConcurrentLoop(count, kQueryConcurrency, std::move(query),
+                    [selected, done = std::move(done)](const Result<void>& result) mutable {
+                      result ? done(std::move(*selected)) : done(ForwardError(result));
+                    });
 }
 
 void FileTruncator::EndStep(JobId job) {

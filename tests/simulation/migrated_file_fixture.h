@@ -138,7 +138,7 @@ class MigratedFileFixture : public testing::Test {
   }
 
   // With the digests and the object records that `fairfs metadata backup` adds, if "file" is the only file.
-  MemoryStoreImage BackUpWithDigests() {
+  MemoryStoreImage BackUpWithDigests(bool must_settle = true) {
     constexpr uint64_t kBackupId = 1;
     RunFor(6s);  // Flushes the store.
     MemoryStoreImage backup = cluster_->FindLeader()->image();
@@ -147,7 +147,7 @@ class MigratedFileFixture : public testing::Test {
     Inode inode = Decode<Inode>(value).value();
     inode.backup_id = kBackupId;
     inode.backup_digest = 0;
-    const ClusterMap map = cluster_->GetStatus().value().map;
+    const ClusterMap map = (must_settle ? cluster_->WaitUntilSettled() : cluster_->GetStatus()).value().map;
     BackupObjectRecorder recorder(map);
     for (const auto& [key, entry] : backup) recorder.AddSnapshotEntry(key, entry);
     for (const GroupInfo& group : map.groups) {

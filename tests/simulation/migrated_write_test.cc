@@ -481,6 +481,23 @@ TEST_F(LostGroupTest, OldCopyDoesNotUndoTheTruncationOfAClosedFile) {
   }
 }
 
+TEST_F(LostGroupTest, ReaderGetsNoOldDataPastTheSizeOfAClosedFile) {
+  for (const uint64_t size : {0, 100}) {
+    SCOPED_TRACE(fmt::format("size = {}", size));
+    SetUp();
+    const File stale_reader = Open(AddUser(), /*is_writable=*/false);
+    LoseGroupExceptForOldCopy([&] {
+      const File writer = Open(AddUser());
+      Truncate(writer, size);
+      Close(writer);
+    });
+    for (const File& reader : {Open(AddUser(), /*is_writable=*/false), stale_reader}) {
+      for (const uint64_t length : {size + 1, 4 * kKiB, 2 * kMiB})
+        EXPECT_TRUE(Read(reader, 0, length) == data_.substr(0, size)) << "length = " << length;
+    }
+  }
+}
+
 TEST_F(LostGroupTest, NewSegmentDoesNotInheritTheOldCopyOfARemovedOne) {
   LoseGroupExceptForOldCopy(
       [&] {
@@ -556,7 +573,7 @@ TEST_F(LostGroupRestoreTest, BaseFromAfterTheBackupOutlivesAnOldCopyOfTheSameSiz
     LoseGroupExceptForOldCopy([&] {
       data_ = MakeData(data_.size(), has_writer ? 3 : 2);
       PutFile(data_);
-      backup_ = BackUpWithDigests();
+      backup_ = BackUpWithDigests(/*must_settle=*/false);
       if (has_writer) Open(AddUser());
       Migrate();
     });
@@ -564,6 +581,27 @@ TEST_F(LostGroupRestoreTest, BaseFromAfterTheBackupOutlivesAnOldCopyOfTheSameSiz
     RunFor(3min);  // Unadopted chunks are collected.
     ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
   }
+}
+
+TEST_F(LostGroupRestoreTest, OpenForWritingAfterTheBackupKeepsHolesAndTheModificationTime) {
+  data_.resize(data_.size() + kMiB);
+  const File writer = Open(AddUser());
+  Truncate(writer, data_.size());
+  Close(writer);
+  Migrate();
+  DestroyGroup(6 * kMiB);
+  AcceptLoss();
+  backup_ = BackUpWithDigests(/*must_settle=*/false);
+  Close(Open(AddUser()));
+  RunFor(6s);  // Flushes the store.
+  const std::string key = MakeKey(Table::kInode, ListSegments("file").value().capability.file);
+  const auto load_inode = [&] { return Decode<Inode>(cluster_->FindLeader()->image().at(key)).value(); };
+  const Inode old_inode = load_inode();
+  ASSERT_NE(old_inode.trimmed_map_version, 0);
+  Restore();
+  ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+  EXPECT_TRUE(load_inode().lost_ranges.empty());
+  EXPECT_EQ(load_inode().attributes.modification_time, old_inode.attributes.modification_time);
 }
 
 // The backup has an attempt for segment 0 that is either uncommitted or yet to evict.
@@ -578,7 +616,7 @@ class BackupDuringMigrationTest : public LostGroupRestoreTest,
                                        MigrateSegmentRequest{{capability.file, 0}, 1, capability});
     RunFor(2s);
     update();
-    backup_ = BackUpWithDigests();
+    backup_ = BackUpWithDigests(/*must_settle=*/false);
     const auto attempt = backup_.lower_bound(MakeKey(Table::kAttempt));
     ASSERT_EQ(GetTable(attempt->first), Table::kAttempt);
     dropped_type_.reset();
