@@ -282,14 +282,19 @@ Coroutine Backlog::Migrate(Choice choice) {
   Candidate* candidate = FindCandidate(choice.disk, choice.object);
   if (candidate == nullptr) co_return;
   candidate->is_incomplete = false;
-  if (result) candidate->error_count = 0;
+  // Interleaved writers that have drifted apart leave more holes than a base can list, until they catch up.
+  const bool is_incomplete =
+      result ? migration.encoded_bytes() == 0 && choice.thoroughness <= Thoroughness::kDenseRuns
+             : result.error().code == ErrorCode::kUnsupported && choice.state.has_writer &&
+                   choice.thoroughness <= Thoroughness::kNewData;
+  if (result || is_incomplete) candidate->error_count = 0;
   if (!result && result.error().code == ErrorCode::kWouldBlock) {
     candidate->state->is_claimed = true;
-  } else if (!result) {
+  } else if (!result && !is_incomplete) {
     RecordError(*candidate, segment, result.error());
     candidate->retry_time =
         now + ComputeBackoff(executor_, candidate->failure_count++, kFirstRetryDelay, kMaxRetryDelay);
-  } else if (migration.encoded_bytes() == 0 && choice.thoroughness <= Thoroughness::kDenseRuns) {
+  } else if (is_incomplete) {
     // Writes to other objects may complete the segment.
     candidate->is_incomplete = true;
     candidate->retry_time = now + ComputeBackoff(executor_, candidate->failure_count++, kFirstRetryDelay,

@@ -499,6 +499,20 @@ TEST_F(MigrationScenario, SegmentWithTooManyHolesMigratesOnlyIfFewAreStored) {
   EXPECT_THAT(ListBases().at(1).data_ranges, SizeIs(kMaxDataRangeCount));
 }
 
+TEST_F(MigrationScenario, OpenSegmentWithTooManyHolesMigratesSoonAfterTheyAreFilled) {
+  constexpr uint64_t kStride = 200;
+  constexpr uint64_t kCount = kMaxDataRangeCount + 200;
+  StartCluster(BuildOptions(/*is_automatic=*/true));
+  for (uint64_t index = 0; index < kCount; ++index) Run(1, MakeWrite(kSecondSegment + index * kStride, 192));
+  ForgeFlashUsage(0.7);
+  RunFor(150s);
+  EXPECT_GE(CountObjectBytes(), 192 * kCount);
+
+  Run(1, MakeWrite(kSecondSegment, kCount * kStride));
+  RunFor(15s);
+  EXPECT_EQ(CountObjectBytes(), 0);
+}
+
 TEST_F(MigrationScenario, TruncatedBytesAreChargedUntilACommandRewritesTheirBase) {
   StartCluster();
   ASSERT_OK(cluster_->MigrateFile(0));
