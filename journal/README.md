@@ -68,6 +68,7 @@ The developers, testers, reviewers and auditors that these files mention are mod
 - [The migration protocol, modelled before it is built](migration-protocol.md)
 - [The migration worker, and when data migrates](migration.md)
 - [Windows for migration, repair and backfill](transfer-windows.md)
+- [Segment size and the flash pool](segment-size.md)
 - [Evictions, and surviving the loss of a former group](retirement.md)
 - [The expiry of eviction records](expiry.md)
 - [Sustained writes: pacing, and the order of uploads and seals](sustained-writes.md)

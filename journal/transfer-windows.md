@@ -66,4 +66,4 @@ At full size, three attempts moved 140 MiB/s while 79 GiB waited. This follows f
 64 GiB. One worker takes a segment. Each checkpoint of 32,000 MiB had 94% of its bytes in one, so two checkpoints and the input of 8 GiB made three long attempts. A worker receives its data and sends 1.25 times as much,
 so 47 MiB/s are 105 MiB/s of traffic, where plain TCP wrote 97 MiB/s for each server.
 
-The cause is the small files, and a checkpoint of 40 TB has 580 segments. Nothing was changed. A file of up to 64 GiB on such a cluster does migrate at the rate of about one link, and the flash should hold a segment for each server.
+The cause is the small files, and a checkpoint of 40 TB has 580 segments. [Segments now follow the size of the flash pool](segment-size.md).

@@ -168,7 +168,7 @@ void ClusterState::IndexMap() {
   burst_placements_.clear();
   // Only a restore detaches groups, and a leader begins after that.
   is_awaiting_attachment_ = is_awaiting_attachment_ && std::ranges::any_of(map_.groups, IsDetached);
-  default_segment_size_ = ChooseSegmentSize(map_, LayoutPolicy());
+  segment_sizes_.clear();
 }
 
 Result<void> ClusterState::SetDiskMode(DiskId id, DiskMode mode) {
@@ -316,9 +316,11 @@ Result<void> ClusterState::ValidatePolicy(const LayoutPolicy& policy) const {
   return {};
 }
 
-SegmentSize ClusterState::GetSegmentSize(const LayoutPolicy& policy) const {
-  return policy.servers.empty() && policy.stripe_count == 0 ? default_segment_size_
-                                                            : ChooseSegmentSize(map_, policy);
+SegmentSize ClusterState::GetSegmentSize(const LayoutPolicy& policy, const PoolPolicy& pools) {
+  if (!policy.servers.empty() || policy.stripe_count != 0) return ChooseSegmentSize(map_, policy, pools);
+  const auto [entry, is_new] = segment_sizes_.try_emplace(pools);
+  if (is_new) entry->second = ChooseSegmentSize(map_, policy, pools);
+  return entry->second;
 }
 
 Result<SegmentLayout> ClusterState::AllocateLayout(JobId job, const Inode& inode, uint32_t index,
@@ -327,7 +329,7 @@ Result<SegmentLayout> ClusterState::AllocateLayout(JobId job, const Inode& inode
   RecordWriter(job, inode.policy);
   const bool is_unconstrained =
       inode.policy.servers.empty() && (index == 0 || inode.policy.stripe_count == 0);
-  const bool is_drawn = index == 0 ? default_segment_size_.CountShortSegments() != 0
+  const bool is_drawn = index == 0 ? GetSegmentSize({}, inode.pools).CountShortSegments() != 0
                                    : index <= inode.segment_size.CountShortSegments();
   Result<std::vector<StripeTarget>> targets =
       is_unconstrained && is_drawn ? DrawTargets(job, inode, index)
@@ -349,8 +351,8 @@ Result<std::vector<StripeTarget>> ClusterState::ChooseFirstTarget(JobId job, con
   const std::pair key(inode.pools, GetPlacementJob(job));
   auto burst = burst_placements_.find(key);
   if (burst == burst_placements_.end()) {
-    Result<std::vector<StripeTarget>> targets =
-        ChooseTargets(job, LayoutPolicy(), inode.pools, 1, seed, default_segment_size_.GetFullLength());
+    Result<std::vector<StripeTarget>> targets = ChooseTargets(
+        job, LayoutPolicy(), inode.pools, 1, seed, GetSegmentSize({}, inode.pools).GetFullLength());
     if (!targets) return targets;
     burst = burst_placements_
                 .emplace(key, SegmentLayout{.stripe_unit = kMinStripeUnit, .targets = std::move(*targets)})

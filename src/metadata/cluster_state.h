@@ -51,7 +51,7 @@ class ClusterState {
   ClockReading ReadClock() const { return {clock_id_, state_.executor().GetTime()}; }
 
   Result<void> ValidatePolicy(const LayoutPolicy& policy) const;
-  SegmentSize GetSegmentSize(const LayoutPolicy& policy) const;
+  SegmentSize GetSegmentSize(const LayoutPolicy& policy, const PoolPolicy& pools);
   // Creates the groups that the layout needs.
   Result<SegmentLayout> AllocateLayout(JobId job, const Inode& inode, uint32_t index, uint64_t write_size);
 
@@ -109,7 +109,7 @@ class ClusterState {
   // Derived from `map_`.
   GroupSelector group_selector_;
   bool is_awaiting_attachment_ = true;
-  SegmentSize default_segment_size_;
+  std::map<PoolPolicy, SegmentSize> segment_sizes_;  // Of files without constraints; filled on demand.
   // Placement takes time in proportion to the disks, so on a cluster without short segments, a burst of new
   // files shares one wide placement until the controller runs again.
   size_t recent_file_count_ = 0;

@@ -255,7 +255,7 @@ Result<Inode> CreateFile(Operation& operation, ResolvedPath& path, const OpenReq
   if (inode) inode->is_unwritten = true;
   if (inode && request.policy) {
     inode->policy = *request.policy;
-    inode->segment_size = operation.cluster.GetSegmentSize(inode->policy);
+    inode->segment_size = operation.cluster.GetSegmentSize(inode->policy, inode->pools);
   }
   return inode;
 }

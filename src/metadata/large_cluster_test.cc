@@ -8,9 +8,9 @@ constexpr uint32_t kServerCount = 64;
 
 class LargeClusterTest : public testing::Test {
  protected:
-  void StartCluster(uint32_t disks_per_server, uint32_t flash_per_server = 0) {
+  void StartCluster(uint32_t disks_per_server, uint32_t flash_per_server = 0, uint64_t flash_bytes = kTiB) {
     cluster.emplace(/*server_count=*/1, /*seed=*/1,
-                    FakeStorage::Shape{kServerCount, disks_per_server, flash_per_server});
+                    FakeStorage::Shape{kServerCount, disks_per_server, flash_per_server, flash_bytes});
     client.emplace(*cluster);
     cluster->executor.RunFor(2s);
   }
@@ -106,6 +106,12 @@ TEST_F(LargeClusterTest, NewFilesFillFlashDrivesEvenly) {
   ExpectEvenDisks(/*disk_count=*/128, /*max_ratio=*/1.1, /*min_partner_count=*/1);
   for (const auto& [disk, partner_bytes] : SumDiskBytes())
     EXPECT_TRUE(cluster->storage->map.disks[disk.value].is_flash);
+}
+
+TEST_F(LargeClusterTest, CheckpointOnSmallFlashHasSegmentsForManyWorkers) {
+  StartCluster(/*disks_per_server=*/24, /*flash_per_server=*/4, /*flash_bytes=*/kGiB);
+  EXPECT_EQ(AllocateFile(32000 * kMiB, /*writer_count=*/63).size(), 19);
+  ExpectEvenDisks(/*disk_count=*/256, /*max_ratio=*/1.1, /*min_partner_count=*/1);
 }
 
 TEST_F(LargeClusterTest, SilentServerGetsNoNewSegments) {

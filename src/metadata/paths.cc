@@ -339,7 +339,7 @@ Result<Inode> CreateChild(Operation& operation, ResolvedPath& path, Inode inode,
     inode.extended_attribute_bytes = kWriteBehindAttribute.size() + write_behind->size();
   }
   if (is_regular) {
-    inode.segment_size = operation.cluster.GetSegmentSize(inode.policy);
+    inode.segment_size = operation.cluster.GetSegmentSize(inode.policy, inode.pools);
     inode.generation = operation.cluster.map().GetIdentity().restore_stamp;  // Disks refuse lower ones.
   }
   FAIRFS_RETURN_IF_ERROR(AllocateInode(operation.transaction, inode));

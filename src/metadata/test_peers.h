@@ -18,6 +18,7 @@ class FakeStorage {
     uint32_t server_count = 0;
     uint32_t disks_per_server = 1;
     uint32_t flash_per_server = 0;  // In addition to `disks_per_server`.
+    uint64_t flash_bytes = kTiB;    // Of each drive.
   };
 
   FakeStorage(Executor& executor, Transport& transport, const Address& address,
@@ -106,7 +107,7 @@ class FakeStorage {
       heartbeat.disks.push_back({.uuid = 1 + index * slot_count + slot,
                                  .slot = slot,
                                  .incarnation = 1,
-                                 .capacity_bytes = kTiB,
+                                 .capacity_bytes = slot < shape_.flash_per_server ? shape_.flash_bytes : kTiB,
                                  .is_flash = slot < shape_.flash_per_server});
       DiskReport& report = heartbeat.disks.back();
       report.number = ++report_count_;

@@ -18,6 +18,11 @@ constexpr uint64_t kMinBytesPerPair = 16 * kMiB;
 constexpr uint64_t kMaxBytesPerPair = 64 * kMiB;
 constexpr uint64_t kPairCountAtMaxBytes = 1024;
 constexpr size_t kMaxPairCount = 4096;
+// One server migrates each segment, and normally only once it is complete. So flash must hold several for
+// each server, or it fills while most servers have nothing to migrate. See journal/segment-size.md.
+constexpr uint64_t kMinFlashSegmentsPerServer = 8;
+// Shorter segments migrate no faster, move more often, and spill to the hard disks in smaller objects.
+constexpr uint64_t kMinBytesPerPairWithFlash = 2 * kMiB;
 // Smaller clusters plan each segment by itself, in at most 0.3 ms.
 constexpr size_t kMinDiskCountForShortSegments = 130;
 // The end and the pairs of each short segment. Their objects have 8, 31 and 120 MiB.
@@ -55,6 +60,19 @@ bool HasTwoDomains(const ClusterMap& map, const LayoutPolicy& policy, Predicate 
     if (!first_domain) first_domain = &disk.failure_domain;
     return *first_domain != disk.failure_domain;
   });
+}
+
+// Returns the longest segment that suits the size of `pool`, or UINT64_MAX if that has no flash drives.
+uint64_t ComputeFlashSegmentLimit(const ClusterMap& map, PoolId pool) {
+  uint64_t capacity_bytes = 0;
+  std::set<ServerId> servers;
+  for (const DiskInfo& disk : map.disks) {
+    if (disk.pool != pool || !disk.is_flash || disk.mode != DiskMode::kActive) continue;
+    capacity_bytes += disk.capacity_bytes;
+    servers.insert(disk.server);
+  }
+  if (servers.empty()) return UINT64_MAX;
+  return std::bit_floor(capacity_bytes / 2 / servers.size() / kMinFlashSegmentsPerServer);
 }
 
 tl::unexpected<Error> ExplainFailure(const ClusterMap& map, std::span<const PlacementDisk> statuses,
@@ -237,18 +255,20 @@ Result<std::vector<WeightedPair>> PlaceSegment(const ClusterMap& map, std::span<
   return pairs;
 }
 
-SegmentSize ChooseSegmentSize(const ClusterMap& map, const LayoutPolicy& policy) {
+SegmentSize ChooseSegmentSize(const ClusterMap& map, const LayoutPolicy& policy, const PoolPolicy& pools) {
   const size_t disk_count =
       std::ranges::count_if(map.disks, [&](const DiskInfo& disk) { return IsAllowed(disk, policy); });
   size_t pair_count = std::clamp<size_t>(disk_count / 2, 1, kMaxPairCount);
   if (policy.stripe_count != 0) pair_count = std::min<size_t>(pair_count, policy.stripe_count);
   pair_count = std::bit_ceil(pair_count);
-  const uint64_t length = pair_count * std::clamp(kMaxBytesPerPair * pair_count / kPairCountAtMaxBytes,
-                                                  kMinBytesPerPair, kMaxBytesPerPair);
+  uint64_t length = pair_count * std::clamp(kMaxBytesPerPair * pair_count / kPairCountAtMaxBytes,
+                                            kMinBytesPerPair, kMaxBytesPerPair);
+  if (!policy.servers.empty() || policy.stripe_count != 0 || disk_count < kMinDiskCountForShortSegments)
+    return {length};
+  length = std::clamp(ComputeFlashSegmentLimit(map, GetWritePool(map, pools)),
+                      pair_count * kMinBytesPerPairWithFlash, length);
   SegmentSize size{length};
-  if (policy.servers.empty() && policy.stripe_count == 0 && disk_count >= kMinDiskCountForShortSegments) {
-    for (const auto& [end, width] : kShortSegments) size.bits |= std::min(end, length / 2);
-  }
+  for (const auto& [end, width] : kShortSegments) size.bits |= std::min(end, length / 2);
   return size;
 }
 

@@ -7,6 +7,7 @@
 #include "common/result.h"
 #include "protocol/cluster_map.h"
 #include "protocol/layout.h"
+#include "protocol/pools.h"
 #include "protocol/scheduling_messages.h"
 
 namespace fairfs {
@@ -80,8 +81,10 @@ size_t GetMaxPairCount(const LayoutPolicy& policy, uint64_t segment_index);
 std::vector<WeightedPair> SamplePairs(const std::vector<WeightedPair>& pairs, size_t count, uint64_t seed);
 
 // Returns the segment size of a new file. A full segment has about 16 to 64 MiB for each pair. From 130 disks
-// on, a file without constraints begins with short segments.
-SegmentSize ChooseSegmentSize(const ClusterMap& map, const LayoutPolicy& policy);
+// on, a file without constraints begins with short segments, and has as little as 2 MiB for each pair if its
+// write pool is small and of flash.
+SegmentSize ChooseSegmentSize(const ClusterMap& map, const LayoutPolicy& policy,
+                              const PoolPolicy& pools = {});
 // Returns the number of pairs for a short segment of `length` bytes, in a file with `writer_count` writers.
 size_t ChooseShortSegmentWidth(uint64_t length, uint32_t writer_count);
 

@@ -149,6 +149,28 @@ TEST_F(PlacementTest, SegmentsGrowFasterThanTheClusterAbove512Disks) {
   EXPECT_EQ(ChooseSegmentSize(map_, {.stripe_count = 4}).GetFullLength(), 64 * kMiB);
 }
 
+TEST_F(PlacementTest, SmallFlashPoolOfALargeClusterShortensSegments) {
+  constexpr PoolId kFlashPool{1};
+  const auto build_flash_cluster = [&](uint32_t server_count, uint32_t slot_count, uint64_t flash_bytes) {
+    BuildCluster(server_count, slot_count);
+    map_.pools = {{.id = PoolId{0}}, {.id = kFlashPool, .is_flash = true}};
+    for (DiskInfo& disk : map_.disks) {
+      disk.is_flash = disk.slot < 4;
+      disk.pool = disk.is_flash ? kFlashPool : PoolId{0};
+      disk.capacity_bytes = disk.is_flash ? flash_bytes : kGiB;
+    }
+  };
+  for (const auto& [flash_bytes, expected_length] :
+       std::map<uint64_t, uint64_t>{{kGiB, 2 * kGiB}, {40 * kGiB, 8 * kGiB}, {900 * kGiB, 64 * kGiB}}) {
+    build_flash_cluster(64, 28, flash_bytes);
+    EXPECT_EQ(ChooseSegmentSize(map_, {}).GetFullLength(), expected_length);
+    EXPECT_EQ(ChooseSegmentSize(map_, {}, {.write_pool = PoolId{0}}).GetFullLength(), 64 * kGiB);
+    EXPECT_EQ(ChooseSegmentSize(map_, {.stripe_count = 4}).GetFullLength(), 64 * kMiB);
+  }
+  build_flash_cluster(16, 8, 64 * kMiB);
+  EXPECT_EQ(ChooseSegmentSize(map_, {}).bits, kGiB);
+}
+
 TEST_F(PlacementTest, ThreeServersFormACycle) {
   BuildCluster(16);
   const std::vector<double> fractions =
