@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kShortInterval = 20ms;
 constexpr Duration kLongInterval = 100ms;
 constexpr Duration kMaxUnlimitedQueueTime = 12ms;
-constexpr uint64_t kInitialBytes = kMiB;
+constexpr uint64_t kInitialBytes = kMiB;  // For a link that has never been limited.
 constexpr size_t kMinSampleCount = 4;
 constexpr size_t kMaxSampleCount = 1024;
 constexpr Duration kDrainInterval = 1s;
@@ -36,8 +36,8 @@ constexpr Duration kPeakLifetime = 10s;
 
 uint64_t LinkWindow::GetBytes(double bytes_per_s) const {
   if (!is_limited_)
-    return static_cast<uint64_t>(
-        std::max<double>(kInitialBytes, bytes_per_s * ConvertToSeconds(kLongInterval)));
+    return static_cast<uint64_t>(std::max<double>(bytes_ == 0 ? kInitialBytes : kMinBytes,
+                                                  bytes_per_s * ConvertToSeconds(kLongInterval)));
   return static_cast<uint64_t>(is_draining_ ? bytes_ / 4 : bytes_);
 }
 
