@@ -53,4 +53,17 @@ inline void ReturnCredit(Transport& transport, const Address& address, uint64_t 
                  /*timeout=*/30s, [](const Result<Message>&) {});
 }
 
+// For a shard that relays a request to `address`, which the client cannot reach.
+template <typename Reply>
+Callback<WithPayload<Reply>> ReturnCreditOfReply(Transport& transport, Address address,
+                                                 Callback<WithPayload<Reply>> done) {
+  return [&transport, address = std::move(address),
+          done = std::move(done)](Result<WithPayload<Reply>> reply) mutable {
+    if constexpr (requires { reply->body.receipt; }) {
+      if (reply) ReturnCredit(transport, address, std::exchange(reply->body.receipt.link.credit_id, 0));
+    }
+    done(std::move(reply));
+  };
+}
+
 }  // namespace fairfs

@@ -8,14 +8,19 @@ namespace {
 
 constexpr Duration kRebaseInterval = 200ms;
 constexpr Duration kIdleJobTimeout = 10s;
-constexpr Duration kMaxGrantInterval = 8s;  // For a backlogged job, whatever its weight.
+// A backlogged job gets credit after the first time whatever its tag, as long as such grants take at most the
+// fraction of the link, and otherwise after the second.
+constexpr Duration kStarvationTime = 600ms;
+constexpr double kMaxOverdraftFraction = 0.1;
+constexpr Duration kMaxGrantInterval = 8s;
 constexpr Duration kMinCreditLifetime = 50ms;
 constexpr Duration kMaxSilentCreditLifetime = 1s;
 constexpr Duration kOverdueCreditLifetime = 10s;  // It can still give a measurement.
 constexpr Duration kStallTime = 150ms;
-// The payloads of a slow client spend little of their time on this link.
-constexpr uint64_t kLateClientDivisor = 8;
-constexpr size_t kMaxLateClientCount = 4096;
+// A client is slow if its delay exceeds this multiple of the fastest one's latency, plus the margin.
+constexpr int kSlowClientRatio = 4;
+constexpr Duration kSlowClientMargin = 10ms;
+constexpr size_t kMaxClientCount = 65536;
 constexpr Duration kMaxPredictedWait = 30s;
 constexpr double kMaxMeanLatencyRatio = 4;  // To LinkWindow::latency.
 // A payload in transit cannot be withdrawn, and its losses also hit heartbeats and leases.
@@ -56,9 +61,26 @@ void CreditQueue::RebaseTags() {
   absl::erase_if(jobs_, [&](const auto& entry) {
     return entry.second.requests.empty() && now_ - entry.second.use_time >= kIdleJobTimeout;
   });
-  backlogged_jobs_.clear();
+  absl::erase_if(clients_,
+                 [&](const auto& entry) { return now_ - entry.second.sample_time >= kIdleJobTimeout; });
+  last_min_client_latency_ = std::exchange(min_client_latency_, Duration::max());
+  overdraft_bytes_ = std::min(overdraft_bytes_, 0.0) +
+                     kMaxOverdraftFraction * rate_.Get(now_) * ConvertToSeconds(kRebaseInterval);
+  std::vector<std::pair<TimePoint, JobId>> starving_jobs;
   for (auto& [id, job] : jobs_) {
     job.tag = now_ - job.grant_time >= kMaxGrantInterval ? 0 : std::max(0.0, job.tag - last_virtual_time_);
+    if (!job.requests.empty() && now_ - job.grant_time >= kStarvationTime)
+      starving_jobs.emplace_back(job.grant_time, id);
+  }
+  std::ranges::sort(starving_jobs);
+  for (const auto& [grant_time, id] : starving_jobs) {
+    if (overdraft_bytes_ <= 0) break;
+    Job& job = jobs_.at(id);
+    job.tag = 0;
+    overdraft_bytes_ -= static_cast<double>(job.waiting_bytes) / job.requests.size();
+  }
+  backlogged_jobs_.clear();
+  for (const auto& [id, job] : jobs_) {
     if (!job.requests.empty()) backlogged_jobs_.emplace(job.tag, id);
   }
   last_virtual_time_ = virtual_time_ -= last_virtual_time_;
@@ -121,9 +143,9 @@ std::optional<uint64_t> CreditQueue::GrantNext() {
   unconfirmed_bytes_ += request.size;
   if (request.is_returned) {
     if (credits_.empty()) progress_time_ = now_;
-    const uint64_t window_bytes =
-        request.size / (late_clients_.contains(request.client) ? kLateClientDivisor : 1);
-    credits_.emplace(request.id, Credit{request.size, now_, request.client, window_bytes});
+    const std::optional<ClientId> client = request.is_copy ? std::nullopt : std::optional(request.client);
+    const auto window_bytes = static_cast<uint64_t>(GetLinkFraction(client) * request.size) + 1;
+    credits_.emplace(request.id, Credit{request.size, now_, client, window_bytes});
     granted_ids_.push_back(request.id);
     granted_bytes_ += window_bytes;
   }
@@ -154,15 +176,35 @@ void CreditQueue::RecordTransfer(const LinkShare& share, ClientId client, uint64
   RecordArrival(client, size, latency);
 }
 
-void CreditQueue::RecordArrival(ClientId client, uint64_t size, std::optional<Duration> latency) {
+// A queue on this link delays every client.
+double CreditQueue::GetLinkFraction(std::optional<ClientId> id) const {
+  const auto client = id ? clients_.find(*id) : clients_.end();
+  const Duration min_latency = std::min(min_client_latency_, last_min_client_latency_);
+  if (client == clients_.end() ||
+      (client->second.delay - kSlowClientMargin) / kSlowClientRatio <= min_latency)
+    return 1;
+  return ConvertToSeconds(min_latency + kSlowClientMargin / kSlowClientRatio) /
+         ConvertToSeconds(client->second.delay);
+}
+
+void CreditQueue::RecordClientLatency(ClientId id, uint64_t size, Duration latency) {
+  if (clients_.size() >= kMaxClientCount) clients_.clear();
+  const Duration delay = latency - std::min(latency, ConvertFromSeconds(2.0 * size / rate_.Get(now_)));
+  Client& state = clients_.try_emplace(id, Client{latency, delay}).first->second;
+  state.latency += (latency - state.latency) / 4;
+  state.delay += (delay - state.delay) / 4;
+  state.sample_time = now_;
+  min_client_latency_ = std::min(min_client_latency_, state.latency);
+  if (const bool is_late = window_.IsLate(latency); !std::exchange(state.was_late, is_late) && is_late)
+    window_.RecordLoss();
+}
+
+void CreditQueue::RecordArrival(std::optional<ClientId> client, uint64_t size,
+                                std::optional<Duration> latency) {
   rate_.Add(static_cast<double>(size), now_);
   if (!latency) return;
-  if (late_clients_.size() >= kMaxLateClientCount) late_clients_.clear();
-  if (!window_.IsLate(*latency)) {
-    late_clients_.erase(client);
-  } else if (late_clients_.insert(client).second) {
-    window_.RecordLoss();
-  }
+  if (client) RecordClientLatency(*client, size, *latency);
+  if (GetLinkFraction(client) < 1) return;
   sample_rate_.Add(1, now_);
   latency_sum_rate_.Add(ConvertToSeconds(*latency), now_);
   window_.RecordLatency(now_ - *latency, now_, rate_.Get(now_));

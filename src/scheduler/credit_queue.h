@@ -4,7 +4,6 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <deque>
@@ -98,15 +97,26 @@ class CreditQueue {
   struct Credit {
     uint64_t size = 0;
     TimePoint grant_time;
-    ClientId client;
-    uint64_t window_bytes = 0;  // What it occupies. Zero once it is overdue.
+    std::optional<ClientId> client;  // Absent for a copy, whose sender is limited by its own link.
+    uint64_t window_bytes = 0;       // What it occupies. Zero once it is overdue.
   };
 
+  struct Client {
+    // Moving averages. The second omits the time that the bytes need on this link.
+    Duration latency{};
+    Duration delay{};
+    bool was_late = false;
+    TimePoint sample_time;
+  };
+
+  // Returns the part of the client's latency that this link explains, which is 1 unless the client is slow.
+  double GetLinkFraction(std::optional<ClientId> id) const;
   Job& TouchJob(const LinkShare& share);
   void Charge(Job& job, uint64_t size);
   CreditRequest RemoveRequest(uint64_t id);
   void RemoveCredit(uint64_t id);
-  void RecordArrival(ClientId client, uint64_t size, std::optional<Duration> latency);
+  void RecordClientLatency(ClientId id, uint64_t size, Duration latency);
+  void RecordArrival(std::optional<ClientId> client, uint64_t size, std::optional<Duration> latency);
   void ExpireCredits();
   void RebaseTags();
   double ComputeMeanLatencySeconds() const;
@@ -127,8 +137,12 @@ class CreditQueue {
   std::deque<uint64_t> overdue_ids_;  // Likewise.
   uint64_t granted_bytes_ = 0;
   uint64_t unconfirmed_bytes_ = 0;
-  TimePoint progress_time_;                     // When credit was last returned, or granted after a pause.
-  absl::flat_hash_set<ClientId> late_clients_;  // Their last payload was late.
+  TimePoint progress_time_;  // When credit was last returned, or granted after a pause.
+  absl::flat_hash_map<ClientId, Client> clients_;
+  // The lowest Client::latency since the last rebasing, and in the interval before.
+  Duration min_client_latency_ = Duration::max();
+  Duration last_min_client_latency_ = Duration::max();
+  double overdraft_bytes_ = 0;  // What starving jobs may get ahead of their tags.
   Rate rate_;
   Rate sample_rate_;
   Rate latency_sum_rate_;

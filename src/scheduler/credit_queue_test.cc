@@ -96,6 +96,23 @@ TEST_F(CreditQueueTest, SlowAndDeadSendersDoNotIdleTheLink) {
   EXPECT_GT((fast.byte_count + slow.byte_count) / 10.0, 0.8 * kLinkBytesPerSecond);
 }
 
+TEST_F(CreditQueueTest, SlowSenderWithMostPayloadsDoesNotThrottleALaterOne) {
+  AddSender(1, /*request_count=*/16).delay = 80ms;
+  RunFor(3s);
+  const Sender& fast = AddSender(1);
+  RunFor(2s);
+  RunFor(10s);
+  EXPECT_GT(fast.byte_count / 10.0, 0.6 * kLinkBytesPerSecond);  // The slow one can take a quarter.
+}
+
+TEST_F(CreditQueueTest, OnlyRequestOfALightJobWaitsAboutASecond) {
+  AddSender(1e9);
+  const Sender& light = AddSender(1, /*request_count=*/1);
+  RunFor(2s);
+  RunFor(10s);
+  EXPECT_GE(light.byte_count / kSize, 10U);
+}
+
 TEST_F(CreditQueueTest, NewJobHasLittleCreditAndLightJobDoesNotStarve) {
   const Sender& first = AddSender(1);
   const Sender& light = AddSender(1e-6);

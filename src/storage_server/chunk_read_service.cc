@@ -72,7 +72,8 @@ void ChunkReadService::RelayRead(ReadChunkRequest request, ReplyCallback<ReadChu
   if (disk == nullptr)
     return done(MakeError(ErrorCode::kUnavailable, "disk {} is not in the cluster map", request.disk));
   request.is_relayed = false;
-  SendRequest(transport_, disk->address, Lane::kData, request, Buffer(), kRelayTimeout, std::move(done));
+  SendRequest(transport_, disk->address, Lane::kData, request, Buffer(), kRelayTimeout,
+              ReturnCreditOfReply(transport_, disk->address, std::move(done)));
 }
 
 void ChunkReadService::ReadChunk(const ReadChunkRequest& request, ReplyCallback<ReadChunkRequest> done) {

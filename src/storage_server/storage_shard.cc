@@ -101,7 +101,7 @@ void RelayToMember(Transport& transport, const ClusterMap& map, const Request& r
   if (disk == nullptr)
     return done(MakeError(ErrorCode::kUnavailable, "disk {} is not in the cluster map", id));
   SendRequest(transport, disk->address, Lane::kData, request, std::move(payload), kRelayTimeout,
-              std::move(done));
+              ReturnCreditOfReply(transport, disk->address, std::move(done)));
 }
 
 }  // namespace
