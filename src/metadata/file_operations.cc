@@ -503,6 +503,13 @@ Result<FileView> Execute(Operation& operation, const GetSegmentsRequest& request
   if (!inode) return ForwardError(inode);
   FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
 
+  // Otherwise every client that meets a seal would fetch the old layout again and again, which delays the
+  // move.
+  if (request.allocate && operation.mover.IsMovingForLink(request.file, request.first_index)) {
+    operation.blocking_file = request.file;
+    return MakeError(ErrorCode::kUnavailable, "segment {} of file {} is being moved", request.first_index,
+                     request.file);
+  }
   const uint64_t end_index = std::min<uint64_t>(uint64_t{request.first_index} + request.count, 1ULL << 32);
   std::vector<SegmentLayout> segments = LoadSegments(operation.transaction, *inode, request.first_index,
                                                      end_index, request.count, ScanOrder::kAscending);

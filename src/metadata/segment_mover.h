@@ -31,6 +31,10 @@ class SegmentMover {
   // Must be applied to each layout that a client gets.
   void HideUnfinishedMove(FileId file, SegmentLayout& layout) const;
   bool IsMoving(FileId file, uint32_t index) const { return moves_.contains({file, index}); }
+  bool IsMovingForLink(FileId file, uint32_t index) const {
+    const auto move = moves_.find({file, index});
+    return move != moves_.end() && move->second.plan.is_for_link;
+  }
   // Starts a move for a write at `offset` that has failed with kNoSpace. Returns kNoSpace if no move can
   // help, and does nothing if the disks' reports do not explain the failure.
   Result<void> MoveRefusedWrite(JobId job, const Inode& inode, const SegmentLayout& layout, uint64_t offset);

@@ -119,8 +119,8 @@ struct ReadRequest {
   // The segment's stripe unit for a streaming read, and otherwise 0. Each synced member then reads ahead only
   // the units that it streams.
   uint32_t streaming_unit = 0;
-  bool may_redirect = false;  // Allows ReadReply::is_redirected.
-  bool may_divert = false;    // Allows it together with ServiceReceipt::is_bottleneck.
+  bool may_redirect = false;               // Allows ReadReply::is_redirected.
+  bool may_divert = false;                 // Allows it together with ServiceReceipt::is_bottleneck.
   std::optional<Duration> max_reply_wait;  // Allows it if LinkNotice::reply_wait is longer.
 };
 
