@@ -24,8 +24,12 @@ class TestCluster(ShapedCluster):
 
 enter_private_namespaces()
 with TestCluster(storage_count=4, disk_count=1, disk_size="1GiB", client_count=2) as cluster:
-    stream = Benchmark(cluster, "stream", build_workload("stream", "write", 64, "64KiB", DURATION_S, LAYOUT), "c0")
-    light = Benchmark(cluster, "light", build_workload("light", "write", 1, "64KiB", DURATION_S, LAYOUT), "c1")
+    stream = Benchmark(
+        cluster, "stream", build_workload("stream", "write", 64, "64KiB", DURATION_S, LAYOUT), "c0"
+    )
+    light = Benchmark(
+        cluster, "light", build_workload("light", "write", 1, "64KiB", DURATION_S, LAYOUT), "c1"
+    )
     for node in [] if IS_CONTROL else cluster.storage_nodes:
         cluster.limit_link(node, 200)
     start_time = stream.start()
@@ -33,7 +37,9 @@ with TestCluster(storage_count=4, disk_count=1, disk_size="1GiB", client_count=2
     time.sleep(start_time + 1 - time.time())
     cluster.run("job", "set", "stream", "--reservation", "100MiB/s")
     stream.wait_for_trace()
-    max_latency_s = max(end_s - start_s for job, _, start_s, end_s in light.wait_for_trace() if job == "light")
+    max_latency_s = max(
+        end_s - start_s for job, _, start_s, end_s in light.wait_for_trace() if job == "light"
+    )
     exit_with_comparison(
         "the light job's only request waits at most about 2 s", f"{max_latency_s:.1f} s", max_latency_s > 4
     )

@@ -16,7 +16,9 @@ enter_private_namespaces()
 with ShapedCluster(storage_count=4, disk_count=1, disk_size="1GiB", client_count=2) as cluster:
     slow_keys = f"start_s = {SLOW_START_S}\n" + ("rate_per_s = 188" if IS_CONTROL else "")
     fast = Benchmark(cluster, "fast", build_workload("fast", "write", 32, "1MiB", DURATION_S), "c0")
-    slow = Benchmark(cluster, "slow", build_workload("slow", "write", 128, "64KiB", DURATION_S, slow_keys), "c1")
+    slow = Benchmark(
+        cluster, "slow", build_workload("slow", "write", 128, "64KiB", DURATION_S, slow_keys), "c1"
+    )
     for node in cluster.storage_nodes:
         cluster.limit_link(node, 1000)
     if not IS_CONTROL:
