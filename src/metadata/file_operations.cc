@@ -323,8 +323,6 @@ void StoreHandle(Operation& operation, const OpenRequest& request, Inode& inode,
 
 // The short segments count only as far as the file's size reaches.
 uint32_t CountOpenReplySegments(const Inode& inode) {
-  // Moves make the layouts of a shared file large, and a client fetches them once for all of its ranks.
-  if (inode.writer_count > kMaxWritersForOpenLayouts) return 1;
   return std::clamp<uint64_t>(GetSegmentIndex(inode.attributes.size, inode.segment_size) + 1,
                               kOpenReplySegmentCount,
                               kOpenReplySegmentCount + inode.segment_size.CountShortSegments());
@@ -406,6 +404,10 @@ Result<OpenReply> Execute(Operation& operation, const OpenRequest& request) {
   // The truncation has yet to remove the bases.
   if (!has_truncation || !inode->MayHaveEvictions())
     segments = LoadSegments(transaction, *inode, 0, count, count, ScanOrder::kAscending);
+  // Moves make a layout large, and a client fetches it once for all of its ranks.
+  if (inode->writer_count > kMaxWritersForOpenLayouts)
+    std::erase_if(segments,
+                  [](const SegmentLayout& layout) { return layout.index != 0 && !layout.moves.empty(); });
   return OpenReply{
       .handle = id.sequence,
       .is_created = is_created,
