@@ -9,6 +9,8 @@ The developers, testers, reviewers and auditors that these files mention are mod
 - [Global fairness: what is taken from dmClock and what is changed](dmclock.md)
 - [Scheduling a server's link](link-scheduling.md)
 - [Placement around slow servers](slow-servers.md)
+- [CPU time and packets on separate machines](full-size-cpu.md)
+- [What link scheduling costs on one machine](cost-of-link-scheduling.md)
 - [One tag rule](one-tag-rule.md)
 - [Late timers in the counter exchange](late-counter-rounds.md)
 - [Shares and the 2 s bound together](pacing.md)

@@ -61,8 +61,15 @@ Real processes on one machine with `tc tbf`, one run each, while other work kept
 - **The lowest latency is not the base.** Under steady load it includes the queue, and would rise for ever. So once a second the window is a quarter for one interval.
   The lower quartile stands for an interval, because a queue on this link delays all payloads and a slow client only its own.
 
+- **A moment's delay is not a limit.** A limit lasted 5 s at first, and `lab-burst` on one machine lost a fifth of its rate, probably to the requests for credit. It now ends after 0.4 s unless it keeps returning.
+  The figures are in [the table of costs](cost-of-link-scheduling.md).
+- **A quartile of payloads does not exclude a slow client** that sends most of them. [Its bug's file](bugs/share704-share705-hang711-regressions-of-link-credit.md) has the attempts.
+
 ## What remains
 
+- Payloads of under 16 KiB are neither queued nor charged (SHARE702).
+- A job with few small writes in flight crosses a queue five times for each, and writes of 1 MiB make that queue 40 ms long (SHARE703). Letting a job that is below its share send without credit would remove two crossings.
+- The figures in virtual time above are of one seed. Six seeds gave 61 to 94% with variants of the final rules (SHARE706), and with some a light writer or a reservation missed 80% of its share. The copies that several secondaries grant at once queue on their primary's link, which no window covers.
 - With writes of 1 MiB on 400 Mbit/s, one payload takes 21 ms and two must be in transit. Small reads then had a p99 of 38 to 57 ms, and weight 4 got 65 to 67% where 80% is its share.
 - One reply of 1 MiB can overflow the buffer of a link of 10 Mbit/s. Lost heartbeats then caused a short failover of that server in most runs. Pacing within a payload would need the socket.
 - A call with a payload still times out by its age. A write that waits for both credits and then 2 s for a disk can pass 4 s, and is sent again. So is a write that a disk defers (SHARE490).

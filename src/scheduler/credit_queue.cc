@@ -203,6 +203,7 @@ void CreditQueue::RecordArrival(std::optional<ClientId> client, uint64_t size,
                                 std::optional<Duration> latency) {
   rate_.Add(static_cast<double>(size), now_);
   if (!latency) return;
+  window_.RecordTransferRate(size, *latency, now_);
   if (client) RecordClientLatency(*client, size, *latency);
   if (GetLinkFraction(client) < 1) return;
   sample_rate_.Add(1, now_);

@@ -30,6 +30,8 @@ constexpr double kMaxLateFraction = 0.02;
 constexpr double kLossFactor = 0.95;
 constexpr double kFullRateFraction = 0.9;
 constexpr Duration kLossLifetime = 20s;
+constexpr uint64_t kMinProofSize = 256 * kKiB;  // A traffic shaper may pass a smaller one as a burst.
+constexpr Duration kProofLifetime = 1s;
 constexpr Duration kPeakLifetime = 10s;
 
 }  // namespace
@@ -46,6 +48,14 @@ bool LinkWindow::IsIntervalComplete(TimePoint now) const {
   if (is_limited_) return elapsed >= (samples_.size() >= kMinSampleCount ? kShortInterval : kLongInterval);
   return elapsed >= kLongInterval &&
          (samples_.size() >= kMinSampleCount || std::ranges::min(samples_) >= kLongInterval);
+}
+
+void LinkWindow::RecordTransferRate(uint64_t size, Duration latency, TimePoint now) {
+  if (size < kMinProofSize || latency <= 0s) return;
+  const double bytes_per_s = static_cast<double>(size) / ConvertToSeconds(latency);
+  if (now < proof_end_time_ && bytes_per_s < proven_bytes_per_s_) return;
+  proven_bytes_per_s_ = bytes_per_s;
+  proof_end_time_ = now + kProofLifetime;
 }
 
 bool LinkWindow::IsLate(Duration latency) const { return latency > 4 * latency_ + kMinRetransmissionTimeout; }
@@ -96,6 +106,7 @@ void LinkWindow::AdjustWindow(TimePoint now, double bytes_per_s) {
   if (now < loss_end_time_)
     factor =
         std::min(factor, bytes_per_s > kFullRateFraction * peak_bytes_per_s_ ? kLossFactor : 1 / kLossFactor);
+  if (now < proof_end_time_ && bytes_per_s < proven_bytes_per_s_ / 2) factor = kMaxGrowthFactor;
   if (factor < 1 || shortage_time_ >= interval_start_time_)
     bytes_ *= std::clamp(factor, kMinShrinkFactor, kMaxGrowthFactor);
   bytes_ = std::max<double>(bytes_, kMinBytes);

@@ -24,6 +24,8 @@ class LinkWindow {
 
   // A payload that was due at `start_time` has arrived at `now`. `bytes_per_s` is the link's recent rate.
   void RecordLatency(TimePoint start_time, TimePoint now, double bytes_per_s);
+  // A large payload shows a rate that the link can reach, whatever delays the others.
+  void RecordTransferRate(uint64_t size, Duration latency, TimePoint now);
   // Whether a payload with `latency` is as late as after a retransmission timeout.
   bool IsLate(Duration latency) const;
   // A payload is late although its sender's last one was not.
@@ -49,6 +51,8 @@ class LinkWindow {
       0;                     // Of recent payloads, those that were as late as after a retransmission timeout.
   uint64_t late_count_ = 0;  // In this interval.
   TimePoint loss_end_time_;  // Until then, the link counts as one that drops packets.
+  double proven_bytes_per_s_ = 0;  // By one payload, until `proof_end_time_`.
+  TimePoint proof_end_time_;
   double peak_bytes_per_s_ = 0;
   std::vector<Duration> samples_;
   TimePoint interval_start_time_;
