@@ -55,3 +55,46 @@ The machines mostly waited, so the remedy is coordination, not less CPU time for
 
 With link scheduling, placement by links and the map's new distribution, what part of the relay's rate does the main job get on 64 servers, how long are its slowest write and another job's `mkdir`,
 what do a cut-off and a destroyed server cost, and does the cluster return from a full restart? Sixteen servers [did not show](full-size-cpu.md) the leader's load, or the slowest of 64 servers.
+
+## Release 0.5.0 at full size
+
+The same counts of machines, on four sets of them; the readers' files had an eighth of the size or less. One run each. A *burst* has checkpoints of 12,000 MiB, which fit in flash as the lab's do.
+The limit is the relay on the same machines. **The targets for rate, slowest write and `mkdir` are missed, and the long run is worse than with release 0.4.0.**
+
+| Commit 2896c595; the relay moved 8,243 MiB/s | Burst, 40 s | 32,000 MiB, 150 s | Burst with faults, 62 s |
+| --- | --- | --- | --- |
+| Checkpoint, MiB/s; of the limit | 1,483; 18% | 312; 4% | 567; 7% |
+| Its best 5 s | 3,371; 41% | 3,219; 39% | 2,231; 27% |
+| First checkpoint: half, 90% and all nodes done, s | 6.8, 7.6, 8.4; the limit is 1.5 | Not recorded as done | 15.2, 16.2, 17.0 |
+| A write: median, p99, slowest | 9 ms, 1.1 s, 21 s | 9 ms, 14 s; 285 timed out at 60 s | 10 ms, 7.1 s, 26 s |
+| Small reads: median, p99, ms | 10, 100 | 7, 35 | 3, 100 |
+| Another job's `mkdir`: median, slowest, s | 0.7, 2.2 | 2.2; 4 of 150 failed | 1.6, 4.0 |
+| Failovers without a fault | None | None | None: 56 disks are those of the two servers |
+| Median server: shards' cores of 4; idle; stolen | 0.93; 47%; 3% | 0.37; 72%; 4% | 0.65; 58%; 4% |
+| Flash busy; hard disks busy | 2.0%; 0.7% | 0.4%; 0.2% | 0.9%; 0.4% |
+| Median client's idle time; the leader's | 80%; 9% | 89%; 21% | 86%; 16% |
+
+No read returned a wrong byte. The third run followed the second without a restart. One server was cut off from 20 to 32 s, and another destroyed at 43 s. Stalls before the faults were as long, so their cost is not separable.
+With commit 24d5ba57, all daemons were killed and started: the cluster was healthy after 23 s, and all 63 clients had read their files back intact within 10 s.
+
+**The machines mostly waited, and now for the leader.** Requests over 100 ms are 85 to 97% of the waiting. In the stalls nothing is written at all, while small reads, which need no leader, stay prompt. So the last nodes are not slower ones.
+
+| Commit; the relay's MiB/s | Change | Burst | 32,000 MiB |
+| --- | --- | --- | --- |
+| 24d5ba57; 6,624 | Link scheduling and placement by links | 754 in 40 s | 659 in 50 s |
+| b65dcf9e; 6,305 | Slow servers get other partners, opens omit layouts, mild moves have a budget | 408 in 30 s | 647 in 45 s |
+| The same machines | And [segments of 2 GiB](segment-size.md) | 510 in 30 s | 420 in 45 s |
+| b65dcf9e with counters; 6,773 | And the leader holds requests for a layout during its move | 1,527 in 22 s | |
+| The same machines | And clients wait 15 s for the leader, not 1 to 1.5 s (not kept) | 994 in 22 s | |
+| The same machines | Held requests, and no moves for load at all (not kept) | 1,444 in 22 s, with no stall | |
+
+The runs are single and of different lengths, so only large differences count. Moves gained nothing here, though they are needed for [a much slower link](slow-servers.md). Short segments showed no gain, and move more often: 180 times in one burst.
+
+### What stands in the way
+
+1. **Clients' fetches of the cluster map.** With counters in the leader, the stalls coincided with `GetClusterMapRequest` replies of 500 to 620 kB, at 20 to 37 MB/s for each of its network threads and for about 6 s. Layouts were a tenth of that.
+   Other requests then waited 1.3 to 3.4 s, passed the clients' timeout of 1.5 s, and were repeated through the followers. It began when the first ranks finished a file, which is also when verification and migration begin.
+   That is several whole maps for each node, and longer timeouts did not reduce it. Which clients ask, and why for everything, was not traced. Clients still fetch the map in one reply, and their first one from the leader.
+2. **The map grows.** Uneven weights pair disks differently for each segment and move, so there were 4,719 groups after 22 s and 12,496 after five minutes.
+3. **Migration.** With links as the limit, a checkpoint that is wholly migrated [can get 40%](full-size-cpu.md#what-stands-in-the-way) of the relay. Its chunks take no credit, and placement does not count them.
+4. **Uneven servers.** Even the best seconds reach about half of the relay, whose ranks stay on one pair each. Faster servers get no more than the typical one.
