@@ -1,6 +1,6 @@
 # Where the main job's time goes at full size
 
-A model tester measured commit dcd51d5f with default settings. Nothing here was measured on later code.
+A model tester measured commit dcd51d5f with default settings. [The last section](#release-050-at-full-size) has release 0.5.0.
 
 ## Machines and the limit
 
