@@ -1,5 +1,6 @@
 #include "client/layout_cache.h"
 
+#include "client/layout_recovery.h"
 #include "protocol/migration.h"
 #include "protocol/retirement.h"
 
@@ -8,6 +9,8 @@ namespace {
 
 constexpr size_t kMaxCachedLayoutCount = 1024;
 constexpr uint64_t kMaxTotalWeight = 1 << 22;
+// A recovery asks many disks, so it begins only after this silence of the leader, and as long after the last.
+constexpr Duration kRecoveryDelay = 1s;
 
 bool HasValidWeights(const std::vector<StripeTarget>& targets) {
   uint64_t total_weight = 0;
@@ -38,12 +41,12 @@ Result<void> ValidateFileView(const FileView& view) {
 
 const StripeMap* LayoutCache::FindLayout(uint32_t index) const {
   const auto entry = layouts_.find(index);
-  return entry == layouts_.end() ? nullptr : &entry->second.map;
+  return entry == layouts_.end() || entry->second.is_refused ? nullptr : &entry->second.map;
 }
 
 std::shared_ptr<const BaseMap> LayoutCache::FindBaseMap(uint64_t offset) {
   const auto entry = layouts_.find(GetSegmentIndex(offset, segment_size_));
-  if (entry == layouts_.end()) return nullptr;
+  if (entry == layouts_.end() || entry->second.is_refused) return nullptr;
   const SegmentBases& bases = entry->second.map.layout().bases;
   const BaseRecord* base = FindBase(bases, offset);
   if (base == nullptr) return nullptr;
@@ -55,7 +58,8 @@ std::shared_ptr<const BaseMap> LayoutCache::FindBaseMap(uint64_t offset) {
 
 bool LayoutCache::IsRangeRetired(ByteRange range, std::optional<uint64_t> min_request_count) const {
   const auto entry = layouts_.find(GetSegmentIndex(range.begin, segment_size_));
-  if (entry == layouts_.end() || (min_request_count && entry->second.request_number <= *min_request_count))
+  if (entry == layouts_.end() || entry->second.is_refused ||
+      (min_request_count && entry->second.request_number <= *min_request_count))
     return false;
   const StripeMap& map = entry->second.map;
   const uint32_t unit = map.layout().stripe_unit;
@@ -74,17 +78,22 @@ void LayoutCache::InstallView(FileView view, uint64_t request_number) {
   if (view.segments.empty()) return;
   const uint32_t recent_index = view.segments.front().index;
   for (SegmentLayout& layout : view.segments) {
-    const uint32_t index = layout.index;
-    const StripeMap* cached = FindLayout(index);
+    const StripeMap* cached = FindLayout(layout.index);
     // The bases change within a generation. A layout whose bases are out of date is refused and fetched
     // again.
     const uint64_t min_generation =
         cached == nullptr ? 0 : cached->layout().generation + (request_number == 0 ? 1 : 0);
-    if (layout.generation < min_generation) continue;
-    context_.map_cache.FetchGroups(ListLayoutGroups(layout));
-    layouts_.insert_or_assign(index, Entry{StripeMap(std::move(layout)), request_number});
+    if (layout.generation >= min_generation) StoreLayout(std::move(layout), request_number);
   }
   EvictLayouts(recent_index);
+}
+
+void LayoutCache::StoreLayout(SegmentLayout layout, uint64_t request_number) {
+  const uint32_t index = layout.index;
+  context_.map_cache.FetchGroups(ListLayoutGroups(layout));
+  layouts_.insert_or_assign(index, Entry{.map = StripeMap(std::move(layout)),
+                                         .request_number = request_number,
+                                         .sequence = ++entry_count_});
 }
 
 void LayoutCache::EvictLayouts(uint32_t recent_index) {
@@ -109,7 +118,8 @@ void LayoutCache::ObserveGeneration(uint64_t generation) {
 
 void LayoutCache::Invalidate(const ObjectTarget& target) {
   const StripeMap* map = FindLayout(target.object.segment);
-  if (map != nullptr && GetTargetGeneration(*map) <= target.generation) layouts_.erase(target.object.segment);
+  if (map != nullptr && GetTargetGeneration(*map) <= target.generation)
+    layouts_.at(target.object.segment).is_refused = true;
 }
 
 void LayoutCache::RequestMove(HandleState& handle, uint64_t offset, uint64_t target_generation,
@@ -129,16 +139,73 @@ void LayoutCache::RequestMove(HandleState& handle, uint64_t offset, uint64_t tar
 }
 
 void LayoutCache::Resolve(LayoutDemand demand, const Deadline& deadline, Callback<bool> done) {
+  const uint32_t index = demand.index;
   waiters_.push_back(
       {std::move(demand), deadline,
        context_.deadlines.Guard(deadline, false, "waiting for a layout from the metadata servers",
                                 std::move(done))});
   SendNextRequest();
+  ScheduleRecovery(index);
+}
+
+void LayoutCache::ScheduleRecovery(uint32_t index) {
+  const auto entry = layouts_.find(index);
+  if (entry == layouts_.end() || recovering_indexes_.contains(index)) return;
+  const TimePoint now = context_.executor.GetTime();
+  const auto reader = std::ranges::find_if(waiters_, [&](const Waiter& waiter) {
+    return waiter.demand.index == index && waiter.demand.write_size == 0 && waiter.done &&
+           !waiter.deadline.HasPassed(now);
+  });
+  if (reader == waiters_.end()) return;
+  recovering_indexes_.insert(index);
+  context_.executor.ScheduleAt(
+      std::max({now, silence_start_time_.value_or(now) + kRecoveryDelay, entry->second.recovery_time}),
+      [weak_self = weak_from_this(), index, capability = reader->demand.handle->capability()] {
+        if (const std::shared_ptr<LayoutCache> self = weak_self.lock())
+          self->StartRecovery(index, capability);
+      });
+}
+
+void LayoutCache::StartRecovery(uint32_t index, const Capability& capability) {
+  const auto entry = layouts_.find(index);
+  if (entry == layouts_.end() || !silence_start_time_ ||
+      context_.executor.GetTime() < *silence_start_time_ + kRecoveryDelay) {
+    recovering_indexes_.erase(index);
+    return ScheduleRecovery(index);
+  }
+  const StripeMap& map = entry->second.map;
+  RecoverLayout(
+      context_, capability, map.layout(), GetTargetGeneration(map),
+      [weak_self = weak_from_this(), index, sequence = entry->second.sequence](Result<SegmentLayout> layout) {
+        if (const std::shared_ptr<LayoutCache> self = weak_self.lock())
+          self->FinishRecovery(index, sequence, std::move(layout));
+      });
+}
+
+void LayoutCache::FinishRecovery(uint32_t index, uint64_t sequence, Result<SegmentLayout> layout) {
+  if (const auto entry = layouts_.find(index);
+      entry != layouts_.end() && entry->second.sequence == sequence) {
+    if (layout) StoreLayout(std::move(*layout), /*request_number=*/0);
+    entry->second.recovery_time = context_.executor.GetTime() + kRecoveryDelay;
+  }
+  std::vector<Callback<bool>> readers;
+  for (Waiter& waiter : std::exchange(waiters_, {})) {
+    const LayoutDemand& demand = waiter.demand;
+    if (demand.index == index && demand.write_size == 0 && !demand.must_be_fresh && waiter.done &&
+        FindLayout(index) != nullptr) {
+      readers.push_back(std::move(waiter.done));
+    } else {
+      waiters_.push_back(std::move(waiter));
+    }
+  }
+  recovering_indexes_.erase(index);
+  for (Callback<bool>& done : readers) done(true);
+  ScheduleRecovery(index);
 }
 
 void LayoutCache::Prefetch(LayoutDemand demand) {
   const auto has_same_index = [&](const Waiter& waiter) { return waiter.demand.index == demand.index; };
-  if (layouts_.contains(demand.index) || std::ranges::any_of(waiters_, has_same_index)) return;
+  if (FindLayout(demand.index) != nullptr || std::ranges::any_of(waiters_, has_same_index)) return;
   waiters_.push_back({std::move(demand), context_.MakeSharedDeadline()});
   SendNextRequest();
 }
@@ -152,6 +219,7 @@ void LayoutCache::SendNextRequest() {
   if (waiters_.empty()) return;
   is_request_in_flight_ = true;
   ++request_count_;
+  if (!silence_start_time_) silence_start_time_ = context_.executor.GetTime();
   for (Waiter& waiter : waiters_) waiter.precedes_request = true;
   const auto blocked = std::ranges::find_if(waiters_, [](const Waiter& waiter) { return !!waiter.done; });
   const LayoutDemand& demand = (blocked == waiters_.end() ? waiters_.front() : *blocked).demand;
@@ -194,6 +262,7 @@ void LayoutCache::HandleReply(const GetSegmentsRequest& request, const HandleSta
   }
   const bool is_current = view && view->generation >= generation_;
   const bool has_failed = !view && ClassifyError(view.error().code) == ErrorClass::kPermanent;
+  if (view || has_failed) silence_start_time_.reset();
   if (view) InstallView(std::move(*view), request_count_);
 
   std::vector<std::pair<Callback<bool>, Result<bool>>> completions;
@@ -203,7 +272,7 @@ void LayoutCache::HandleReply(const GetSegmentsRequest& request, const HandleSta
                             demand.index - request.first_index < request.count;
     const bool needs_allocation = demand.write_size != 0;
     const bool is_fresh = is_current && is_covered && (!demand.write_offset || request.write_offset);
-    if (layouts_.contains(demand.index) && (!demand.must_be_fresh || is_fresh)) {
+    if (FindLayout(demand.index) != nullptr && (!demand.must_be_fresh || is_fresh)) {
       completions.emplace_back(std::move(waiter.done), true);
     } else if (is_current && is_covered && !needs_allocation) {
       completions.emplace_back(std::move(waiter.done), false);

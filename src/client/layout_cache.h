@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "client/handle_state.h"
@@ -63,7 +64,7 @@ class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
                    const Deadline& deadline, Callback<void> done);
 
   // Returns true once the layout has been cached, and false if the segment was a hole of `generation()` at
-  // some time after this call.
+  // some time after this call. While the leader is silent, a reader may get a result of RecoverLayout.
   void Resolve(LayoutDemand demand, const Deadline& deadline, Callback<bool> done);
   // Starts to resolve `demand` unless its layout is cached or already requested.
   void Prefetch(LayoutDemand demand);
@@ -74,7 +75,10 @@ class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
     StripeMap map;
     uint64_t request_number = 0;  // Counted from 1; 0 if another kind of request has supplied it.
     std::vector<std::shared_ptr<const BaseMap>>
-        base_maps;  // Parallel to the layout's bases; built on demand.
+        base_maps;                               // Parallel to the layout's bases; built on demand.
+    uint64_t sequence = 0;                       // Differs from that of every other entry so far.
+    bool is_refused = false;                     // Only a recovery uses such an entry.
+    TimePoint recovery_time = TimePoint::min();  // The earliest start of the next recovery.
   };
 
   struct Waiter {
@@ -84,6 +88,11 @@ class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
     bool precedes_request = false;
   };
 
+  void StoreLayout(SegmentLayout layout, uint64_t request_number);
+  // Has no effect unless a reader waits for a later copy of a layout that has been cached.
+  void ScheduleRecovery(uint32_t index);
+  void StartRecovery(uint32_t index, const Capability& capability);
+  void FinishRecovery(uint32_t index, uint64_t sequence, Result<SegmentLayout> layout);
   void SendNextRequest();
   GetSegmentsRequest BuildRequest(const LayoutDemand& demand) const;
   void HandleReply(const GetSegmentsRequest& request, const HandleState& handle, Result<FileView> view);
@@ -99,6 +108,9 @@ class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
   uint64_t request_count_ = 0;
   std::vector<Waiter> waiters_;
   bool is_request_in_flight_ = false;
+  uint64_t entry_count_ = 0;
+  std::optional<TimePoint> silence_start_time_;  // Of the first request since the leader's last answer.
+  std::set<uint32_t> recovering_indexes_;        // Their recoveries are scheduled or in progress.
 };
 
 }  // namespace fairfs

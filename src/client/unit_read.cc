@@ -117,8 +117,8 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
           if (!resolved && ClassifyError(resolved.error().code) == ErrorClass::kPermanent)
             return Finish(ForwardError(resolved));
           const StripeMap* map = layouts_.FindLayout(request_.target.object.segment);
-          if (resolved && (!*resolved || map == nullptr || layouts_.generation() != generation_ ||
-                           GetKnownBase(map->layout().bases, range_.begin) != request_.target.known_base))
+          if ((resolved && !*resolved) || map == nullptr || layouts_.generation() != generation_ ||
+              GetKnownBase(map->layout().bases, range_.begin) != request_.target.known_base)
             return Finish(MakeError(ErrorCode::kStaleGeneration, "the base has been replaced"));
           done(resolved.has_value());
         });

@@ -26,6 +26,7 @@ void AttemptDriver::HandleCommit(const WriteSet& writes) {
     if (GetTable(key) != Table::kAttempt) continue;
     const AttemptId id = ParseAttemptKey(key);
     renewal_times_.erase(id);
+    ResumeDeletions(id);
     if (value) unreviewed_attempts_.push_back(id);
   }
 }
@@ -36,13 +37,18 @@ void AttemptDriver::RenewAttempt(const AttemptId& id) {
 }
 
 size_t AttemptDriver::CountAttempts() const {
-  return unreviewed_attempts_.size() + postponed_attempts_.size() + renewal_times_.size() +
-         evictions_.CountEvictions() + deletions_.CountDeletions();
+  return unreviewed_attempts_.size() + postponed_attempts_.size() + delayed_deletions_.size() +
+         renewal_times_.size() + evictions_.CountEvictions() + deletions_.CountDeletions();
 }
 
 void AttemptDriver::RunStep() {
   // Until then, the administrator may still restore a later backup.
   if (cluster_.is_awaiting_attachment()) return;
+  for (auto entry = delayed_deletions_.begin(); entry != delayed_deletions_.end();) {
+    const AttemptId successor = entry->first;
+    entry = delayed_deletions_.upper_bound(successor);
+    if (evictions_.IsPartlyDelivered(successor)) ResumeDeletions(successor);
+  }
   if (unreviewed_attempts_.size() < kAttemptsPerStep) ScanEarlierAttempts();
   for (size_t count = std::min(unreviewed_attempts_.size(), kAttemptsPerStep); count != 0; --count) {
     ReviewAttempt(unreviewed_attempts_.front());
@@ -71,6 +77,8 @@ void AttemptDriver::ReviewAttempt(const AttemptId& id) {
     postponed_attempts_.insert(id);
   } else if (attempt->state == AttemptState::kWriting) {
     renewal_times_.try_emplace(id, state_.executor().GetTime());
+  } else if (const std::optional<AttemptId> successor = FindUndeliveredSuccessor(transaction, *attempt)) {
+    delayed_deletions_.emplace(*successor, id);
   } else {
     // Data must not be destroyed for a decision that a change of leader could still undo.
     state_.WaitUntilConfirmed(transaction.required_batch(),
@@ -82,6 +90,26 @@ void AttemptDriver::ReviewAttempt(const AttemptId& id) {
                                 deletions_.StartDeletion(id, attempt.base);
                               }));
   }
+}
+
+std::optional<AttemptId> AttemptDriver::FindUndeliveredSuccessor(Transaction& transaction,
+                                                                 const AttemptRecord& attempt) const {
+  if (attempt.state != AttemptState::kDeleting) return std::nullopt;
+  const Result<Inode> inode = LoadInode(transaction, attempt.file);
+  const std::optional<SegmentLayout> layout =
+      inode ? LoadSegment(transaction, *inode, attempt.segment) : std::nullopt;
+  const BaseRecord* base = layout ? FindBase(layout->bases, attempt.base.range.begin) : nullptr;
+  if (base == nullptr || base->id < attempt.base.id) return std::nullopt;
+  // A committed base has an attempt until its evictions end.
+  const AttemptId id{{attempt.file, attempt.segment}, base->id};
+  if (evictions_.IsPartlyDelivered(id) || !transaction.Get<AttemptRecord>(MakeAttemptKey(id)))
+    return std::nullopt;
+  return id;
+}
+
+void AttemptDriver::ResumeDeletions(const AttemptId& successor) {
+  while (const auto node = delayed_deletions_.extract(successor))
+    unreviewed_attempts_.push_back(node.mapped());
 }
 
 void AttemptDriver::AbortSilentAttempts() {

@@ -25,6 +25,11 @@ class AttemptDriver {
   // Reads one page of the attempts of earlier leaders. There may be too many to read within the lease.
   void ScanEarlierAttempts();
   void ReviewAttempt(const AttemptId& id);
+  // Returns the attempt whose base has replaced that of `attempt`, if no object names it yet. Until one does,
+  // a reader without a leader can use only the replaced base.
+  std::optional<AttemptId> FindUndeliveredSuccessor(Transaction& transaction,
+                                                    const AttemptRecord& attempt) const;
+  void ResumeDeletions(const AttemptId& successor);
   void AbortSilentAttempts();
 
   SpeculativeState& state_;
@@ -33,8 +38,9 @@ class AttemptDriver {
   ChunkDeleter deletions_;
   std::optional<KeyRange> unscanned_attempts_ = MakePrefixRange(MakeKey(Table::kAttempt));
   std::deque<AttemptId> unreviewed_attempts_;
-  std::set<AttemptId> postponed_attempts_;        // Of files that await the audit of a restore.
-  std::map<AttemptId, TimePoint> renewal_times_;  // Of those that are kWriting.
+  std::set<AttemptId> postponed_attempts_;                 // Of files that await the audit of a restore.
+  std::map<AttemptId, TimePoint> renewal_times_;           // Of those that are kWriting.
+  std::multimap<AttemptId, AttemptId> delayed_deletions_;  // By their undelivered successor.
   Lifetime lifetime_;
 };
 

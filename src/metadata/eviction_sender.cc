@@ -67,6 +67,7 @@ void EvictionSender::HandleReply(GroupQueue& queue, std::vector<Item> items,
     const auto entry = evictions_.find(items[index].attempt);
     if (entry == evictions_.end()) continue;
     Progress& progress = entry->second;
+    progress.is_partly_delivered = true;
     progress.retired_end = std::min(progress.retired_end, reply->retired_ends[index]);
     if (--progress.remaining_count == 0) EndAttempt(items[index].attempt, progress.retired_end);
   }

@@ -23,12 +23,18 @@ class EvictionSender {
   // Sends the next batch to each idle group. Call this periodically.
   void SendBatches();
 
+  // True if the eviction is in progress, and some object has its record.
+  bool IsPartlyDelivered(const AttemptId& id) const {
+    const auto entry = evictions_.find(id);
+    return entry != evictions_.end() && entry->second.is_partly_delivered;
+  }
   size_t CountEvictions() const { return evictions_.size(); }
 
  private:
   struct Progress {
     size_t remaining_count = 0;  // Of its objects.
     uint64_t retired_end = 0;    // The lowest of the others.
+    bool is_partly_delivered = false;
   };
 
   struct Item {

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "protocol/base_lookup_messages.h"
 #include "protocol/eviction_messages.h"
 #include "protocol/extent_messages.h"
 #include "replication/group_context.h"
@@ -53,6 +54,7 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   // `request` must be valid for ComputePayloadLength.
   void ReadExtents(const ReadExtentsRequest& request, ReplyCallback<ReadExtentsRequest> done);
   void GetDataEnd(const ObjectTarget& target, Callback<DataEndReply> done);
+  void ListEvictions(const ObjectTarget& target, Callback<ListEvictionsReply> done);
 
   void Replicate(ReplicateRequest request, Buffer payload, Callback<EmptyReply> done);
   Coroutine StoreEviction(EvictExtentsRecord record, Callback<EmptyReply> done);

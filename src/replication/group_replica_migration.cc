@@ -182,6 +182,17 @@ Coroutine GroupReplica::StoreEviction(EvictExtentsRecord record, Callback<EmptyR
   done(ForwardError(stored));
 }
 
+void GroupReplica::ListEvictions(const ObjectTarget& target, Callback<ListEvictionsReply> done) {
+  PlanRange(group_->disk, target.object, /*offset=*/0, /*length=*/0,
+            [this, self = shared_from_this(), target,
+             done = std::move(done)](const Result<ReadPlan>& loaded) mutable {
+              const Result<void> checked = loaded ? CheckReadable(target) : ForwardError(loaded);
+              if (!checked) return done(ForwardError(checked));
+              done(ListEvictionsReply{group_->disk.GetStore().ListEvictions(target.object),
+                                      group_->info.expiry_version, group_->info.lost_version});
+            });
+}
+
 // If the epoch ends between the members, the next activation copies the records back, and the leader repeats
 // the request.
 Coroutine GroupReplica::ExpireEvictions(ExpireEvictionsRequest request, Callback<EmptyReply> done) {

@@ -13,6 +13,17 @@ constexpr Duration kMaxStallTime = 1s;
 
 ChunkStore& GetChunks(ServedDisk& disk) { return disk.engine()->GetStore().GetChunks(); }
 
+// Takes up to two lookups for each code set of the disk.
+std::optional<ChunkSummary> FindChunkOfBase(const ChunkStore& chunks, BaseId base) {
+  for (ChunkId first{.base = base};;) {
+    const std::vector<ChunkSummary> next = chunks.ListChunks(first, /*max_count=*/1);
+    if (next.empty()) return std::nullopt;
+    const ChunkId id = next.front().id;
+    if (id.base == base) return next.front();
+    first.set = {id.set.table, id.set.index + (id.base > base ? 1 : 0)};
+  }
+}
+
 // Returns a callback that answers a read of a damaged piece with its intact blocks.
 ReplyCallback<ReadChunkRequest> AddSalvageOnDamage(ServedDisk& disk, const ReadChunkRequest& request,
                                                    ReplyCallback<ReadChunkRequest> done) {
@@ -49,6 +60,9 @@ ChunkReadService::ChunkReadService(Executor& executor, Transport& transport, Dis
       });
   dispatcher.Register<PrefetchChunkRequest>(
       [this](const Peer& peer, const auto& request, auto done) { done(PrefetchChunk(peer, request)); });
+  dispatcher.Register<DescribeBaseRequest>([this](const Peer& peer, const auto& request, auto done) {
+    DescribeBase(peer, request, std::move(done));
+  });
 }
 
 Result<void> ChunkReadService::CheckAccess(const Peer& peer, const Capability& capability, FileId file,
@@ -146,6 +160,32 @@ Result<EmptyReply> ChunkReadService::PrefetchChunk(const Peer& peer, const Prefe
             {plan->object, {plan->offset + range.begin, plan->offset + range.end}, need_time, is_withdrawn});
       });
   return EmptyReply();
+}
+
+void ChunkReadService::DescribeBase(const Peer& peer, const DescribeBaseRequest& request,
+                                    Callback<ChunkDescription> done) {
+  const Capability& capability = request.capability;
+  const Result<void> allowed = CheckAccess(peer, capability, capability.file, capability.job);
+  const Result<ServedDisk*> disk = allowed ? find_disk_(request.disk) : ForwardError(allowed);
+  if (!disk) return done(ForwardError(disk));
+  const std::optional<ChunkSummary> summary = FindChunkOfBase(GetChunks(**disk), request.base);
+  if (!summary || summary->file != capability.file) {
+    return done(MakeError(ErrorCode::kNotFound, "disk {} has no chunk of base {} of file {}", request.disk,
+                          request.base, capability.file));
+  }
+  const RequestTag tag{.job = capability.job};
+  if ((*disk)->admission().Admit(tag, /*is_write=*/false, kChecksumBlockSize))
+    return done(
+        MakeError(ErrorCode::kUnavailable, "disk {} defers the reads of job {:x}", request.disk, tag.job));
+  GetChunks(**disk).ReadDescription(
+      summary->id, tag.job,
+      [this, disk = *disk, summary = *summary, tag, start_time = executor_.GetTime(),
+       done = std::move(done)](Result<ChunkDescription> description) mutable {
+        if (!description) disk->HandleChunkError(summary.id, description.error());
+        admitter_.FinishRequest(*disk, tag, summary.file, /*is_write=*/false, kChecksumBlockSize, start_time,
+                                /*receipt=*/nullptr);
+        done(std::move(description));
+      });
 }
 
 }  // namespace fairfs

@@ -1,6 +1,7 @@
 // Serves the reads of chunks, and their announcements, for the disks of one shard.
 #pragma once
 
+#include "protocol/base_lookup_messages.h"
 #include "security/capability_key.h"
 #include "storage_server/chunk_service.h"
 
@@ -21,6 +22,7 @@ class ChunkReadService {
   void RelayRead(ReadChunkRequest request, ReplyCallback<ReadChunkRequest> done);
   void ReadChunk(const ReadChunkRequest& request, ReplyCallback<ReadChunkRequest> done);
   Result<EmptyReply> PrefetchChunk(const Peer& peer, const PrefetchChunkRequest& request);
+  void DescribeBase(const Peer& peer, const DescribeBaseRequest& request, Callback<ChunkDescription> done);
 
   Executor& executor_;
   Transport& transport_;

@@ -52,6 +52,9 @@ AccessRequest GetAccessRequest(const ReadExtentsRequest& request) {
 AccessRequest GetAccessRequest(const LocateExtentsRequest& request) {
   return {request.target.object.file, FileAccess::kRead, request.target.capability.job};
 }
+AccessRequest GetAccessRequest(const ListEvictionsRequest& request) {
+  return {request.target.object.file, FileAccess::kRead, request.target.capability.job};
+}
 AccessRequest GetAccessRequest(const DataEndRequest& request) {
   return {request.target.object.file, FileAccess::kGetSize};
 }
@@ -393,6 +396,10 @@ void StorageShard::RegisterClientHandlers() {
   RegisterGroupHandler<LocateExtentsRequest>(
       [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
         replica.LocateExtents(request, OmitPayload(std::move(done)));
+      });
+  RegisterGroupHandler<ListEvictionsRequest>(
+      [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
+        replica.ListEvictions(request.target, OmitPayload(std::move(done)));
       });
   RegisterGroupHandler<DataEndRequest>(
       [this](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {

@@ -48,6 +48,12 @@ TEST_F(StorageShardAccessTest, EachRequestNeedsItsMode) {
   EXPECT_ERROR(Call(ReadExtentsRequest{BuildTarget(false, true), {kJob}}), ErrorCode::kPermissionDenied);
   EXPECT_ERROR(Call(LocateExtentsRequest{BuildTarget(true, false)}), ErrorCode::kUnavailable);
   EXPECT_ERROR(Call(LocateExtentsRequest{BuildTarget(false, true)}), ErrorCode::kPermissionDenied);
+  EXPECT_ERROR(Call(ListEvictionsRequest{BuildTarget(true, false)}), ErrorCode::kUnavailable);
+  EXPECT_ERROR(Call(ListEvictionsRequest{BuildTarget(false, true)}), ErrorCode::kPermissionDenied);
+  EXPECT_ERROR(Call(DescribeBaseRequest{.capability = BuildTarget(true, false).capability}),
+               ErrorCode::kUnavailable);
+  EXPECT_ERROR(Call(DescribeBaseRequest{.capability = BuildTarget(false, true).capability}),
+               ErrorCode::kPermissionDenied);
   EXPECT_ERROR(Call(DataEndRequest{BuildTarget(false, false)}), ErrorCode::kUnavailable);
   EXPECT_ERROR(Call(DataEndRequest{}), ErrorCode::kPermissionDenied);
 }
