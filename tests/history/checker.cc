@@ -38,6 +38,17 @@ std::optional<Violation> CheckDataSources(const History& history, const Operatio
   return std::nullopt;
 }
 
+// After a merge, the outcome of a write is unknown if its segment was both moved and truncated during its
+// retry (docs/architecture.md). The client says so, and the history must have such a truncation.
+bool IsRetryAcrossTruncation(const Operation& write, const FileOperations& operations) {
+  return write.kind == OperationKind::kWrite && write.error->code == ErrorCode::kOutcomeUnknown &&
+         write.error->message.ends_with("truncated while a write was being retried") &&
+         std::ranges::any_of(operations, [&](const Operation* other) {
+           return other->kind == OperationKind::kTruncate && other->MayHaveEffect() &&
+                  other->start_time < write.end_time && other->GetEffectDeadline() > write.start_time;
+         });
+}
+
 std::optional<Violation> CheckErrors(const FileOperations& operations, const ErrorFilter& is_expected) {
   TimePoint earliest_unlink = TimePoint::max();
   TimePoint unlink_deadline = TimePoint::max();
@@ -63,8 +74,11 @@ std::optional<Violation> CheckErrors(const FileOperations& operations, const Err
       return BuildViolation(ViolationKind::kWrongExistence, "the file was missing before any unlink",
                             *operation);
     }
-    if (is_expected && is_expected(*operation->error)) continue;
-    if (ClassifyError(code) == ErrorClass::kPermanent) {
+    const bool is_permanent = ClassifyError(code) == ErrorClass::kPermanent;
+    if ((is_permanent || IsRetryAcrossTruncation(*operation, operations)) && is_expected &&
+        is_expected(*operation->error))
+      continue;
+    if (is_permanent) {
       return BuildViolation(ViolationKind::kUnexpectedError, "the error is not retryable", *operation);
     }
     if (operation->is_timeout_long && operation->end_time != TimePoint::max()) {

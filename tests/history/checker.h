@@ -26,7 +26,8 @@ struct Violation {
   std::string description;
 };
 
-// Returns true for an error that the test's faults explain.
+// Returns true for an error that the test's faults explain. It can excuse only a permanent error, or the
+// unknown outcome of a write that was retried across a truncation.
 using ErrorFilter = std::function<bool(const Error&)>;
 
 // Returns the violations in `history`: at most one for each unit, and a few for each file.

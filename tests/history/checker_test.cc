@@ -255,6 +255,23 @@ TEST_F(CheckerTest, RejectsRetryableErrorDespiteLongTimeout) {
   EXPECT_THAT(Check(), ElementsAre(kUnexpectedError));
 }
 
+TEST_F(CheckerTest, FilterExcusesNoRetryableError) {
+  Fail(history_.Begin({.kind = kGetSize, .is_timeout_long = true}, {}), ErrorCode::kUnavailable);
+  EXPECT_EQ(CheckHistory(history_, [](const Error&) { return true; }).size(), 1);
+}
+
+TEST_F(CheckerTest, UnknownOutcomeNeedsTheFilterAndAConcurrentTruncation) {
+  for (const bool has_truncation : {false, true}) {
+    history_ = History();
+    const OperationId write = history_.Begin({.kind = kWrite, .length = 64, .is_timeout_long = true}, {});
+    if (has_truncation) Truncate(0);
+    history_.Fail(write, {},
+                  {ErrorCode::kOutcomeUnknown, "the file was truncated while a write was being retried"});
+    EXPECT_THAT(Check(), ElementsAre(kUnexpectedError));
+    EXPECT_EQ(CheckHistory(history_, [](const Error&) { return true; }).empty(), has_truncation);
+  }
+}
+
 // Applies a write or truncation to `content`; returns what a read returns.
 std::string ApplyOperation(const Operation& operation, std::string& content) {
   if (operation.kind == kTruncate) content.resize(operation.offset);
