@@ -20,6 +20,7 @@ namespace {
 
 constexpr uint32_t kMaxPartCount = 65536;
 constexpr uint32_t kSetIdBits = S_ISUID | S_ISGID;
+constexpr uint32_t kMaxCreationAttemptCount = 8;
 
 using ExtendedAttributes = std::map<std::string, std::string, std::greater<>>;  // ACLs come last.
 using NodeIdentity = std::pair<uint64_t, uint64_t>;
@@ -354,13 +355,27 @@ class ArchiveCopier {
       ++unchanged_count_;
       return {};
     }
-    const std::string temporary = MakeTemporaryName(name);
-    const Result<void> linked =
-        ChangeEntries(parent, [&] { return parent.copy.LinkEntry(temporary, first->link_source); });
-    FAIRFS_RETURN_IF_ERROR(Publish(parent, temporary, name,
-                                   linked ? Result<NodeIdentity>(first->identity) : ForwardError(linked)));
+    FAIRFS_RETURN_IF_ERROR(CreateAndPublish(parent, name, [&](const std::string& temporary) {
+      const Result<void> linked =
+          ChangeEntries(parent, [&] { return parent.copy.LinkEntry(temporary, first->link_source); });
+      return linked ? Result<NodeIdentity>(first->identity) : ForwardError(linked);
+    }));
     ++copied_count_;
     return {};
+  }
+
+  // Calls `create` with a temporary name, and publishes that as `name`. Each later run of the same copy takes
+  // the entry for a killed run's and removes it once, so this starts again if the entry has vanished.
+  template <typename Create>
+  Result<void> CreateAndPublish(const DirectoryPair& parent, const std::string& name, Create create) {
+    for (uint32_t attempt_count = 1;; ++attempt_count) {
+      const std::string temporary = MakeTemporaryName(name);
+      Result<void> published = Publish(parent, temporary, name, create(temporary));
+      if (published || attempt_count == kMaxCreationAttemptCount ||
+          (published.error().code != ErrorCode::kNotFound &&
+           published.error().code != ErrorCode::kStaleHandle))
+        return published;
+    }
   }
 
   // Renames `temporary` to `name` if it has been created, and otherwise removes it.
@@ -410,10 +425,11 @@ class ArchiveCopier {
       session_.CountFile();
       return CopiedNode{existing->GetLinkSource(existing->path()), existing->GetIdentity()};
     }
-    const std::string temporary = MakeTemporaryName(name);
-    const Result<Destination> copy = CreateCopy(parent, source, temporary);
-    FAIRFS_RETURN_IF_ERROR(Publish(parent, temporary, name,
-                                   copy ? Result<NodeIdentity>(copy->GetIdentity()) : ForwardError(copy)));
+    Result<Destination> copy = MakeError(ErrorCode::kNotFound, "{} has not been copied", name);
+    FAIRFS_RETURN_IF_ERROR(CreateAndPublish(parent, name, [&](const std::string& temporary) {
+      copy = CreateCopy(parent, source, temporary);
+      return copy ? Result<NodeIdentity>(copy->GetIdentity()) : ForwardError(copy);
+    }));
     ++copied_count_;
     if (source.attributes().type == FileType::kRegular) copied_bytes_ += source.attributes().size;
     session_.CountFile();
