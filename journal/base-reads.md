@@ -6,7 +6,7 @@ pays a seek for each, and 300 interleaved ranks have only 19 MiB in flight. [The
 ## Merging and decoding
 
 - A read asks its group and its base at once, and fills the group's unwritten ranges from the base. It does not wait for the base if the group has every byte.
-- The reply does not list the holes of truncations. A zero that may be one counts as a hole, which at worst makes the read wait for the settled size.
+- The reply gives the end of the last hole of a truncation. The unwritten ranges that the base does not fill are holes too.
 - Chunks are immutable, so any k members decode right data. The layout is therefore fetched only when decoding fails, and not at each `kNotFound`.
 - `EIO` needs more than m lost members, and a map and a layout, both requested afterwards, with the same set and base. Otherwise the base may only have been replaced.
 - A dead server looks like a restarting one. A disk counts as lost after 30 s down, but not while most disks are down, so a restart of the cluster only delays reads.

@@ -53,6 +53,7 @@ struct ChunkReader::PendingRead {
   std::vector<uint64_t> later_ends;
 
   const ErasureCode& code() const { return piece.base->base().code; }
+  RunDecoder::JobChunk GetJobChunk() const { return {request.tag.job, piece.chunk}; }
 };
 
 ChunkReader::ChunkReader(Executor& executor, Transport& transport, ClusterMapCache& map_cache,
@@ -114,7 +115,8 @@ void ChunkReader::Cancel(uint64_t read_id) {
   const auto node = reads_.extract(read_id);
   if (node.empty()) return;
   CancelRequests(*node.mapped());
-  runs_.Cancel(node.mapped()->piece.chunk, read_id);
+  runs_.Cancel(node.mapped()->GetJobChunk(), read_id);
+  runs_.DeliverPiece(read_id, /*data=*/nullptr);
 }
 
 void ChunkReader::SendHint(const std::shared_ptr<const BaseMap>& base, PrefetchChunkRequest hint,
@@ -178,7 +180,7 @@ ChunkReader::Source ChunkReader::DescribeSource(const PendingRead& read, uint8_t
 RunDecoder::Reader ChunkReader::DescribeRunReader(const PendingRead& read) {
   const ChunkPiece& piece = read.piece;
   return {read.id,
-          piece.chunk,
+          read.GetJobChunk(),
           {piece.range.begin, std::min(piece.range.end, piece.base->GetChunkLength(piece.chunk))},
           [this, id = read.id](std::optional<Buffer> data) {
             const auto entry = reads_.find(id);
@@ -188,14 +190,25 @@ RunDecoder::Reader ChunkReader::DescribeRunReader(const PendingRead& read) {
           }};
 }
 
+std::vector<RunDecoder::PendingPiece> ChunkReader::ListPendingPieces(
+    const RunDecoder::JobChunk& chunk) const {
+  std::vector<RunDecoder::PendingPiece> pieces;
+  for (const auto& [id, read] : reads_) {
+    const bool is_split = !read->later_ends.empty() || !read->earlier_data.empty();
+    if (read->GetJobChunk() == chunk && read->target.request_id != 0 && !read->target.is_late && !is_split)
+      pieces.push_back({id, {read->piece.range.begin, read->piece.range.begin + read->target.length}});
+  }
+  return pieces;
+}
+
 void ChunkReader::KeepForDecoding(const PendingRead& read) {
   const ChunkPiece& piece = read.piece;
   for (ChunkId later = piece.chunk; ++later.member_index < read.code().data_count;) {
     if (!IsMemberAvailable(map_cache_.map(), read.set.members[later.member_index]) &&
         piece.base->GetChunkLength(later) > piece.range.begin)
-      return runs_.KeepPiece(piece.chunk, piece.range.begin, *read.target.data);
+      return runs_.KeepPiece(read.GetJobChunk(), piece.range.begin, *read.target.data);
   }
-  runs_.DropEarlierPieces(piece.chunk, piece.range);
+  runs_.DropEarlierPieces(read.GetJobChunk(), piece.range);
 }
 
 bool ChunkReader::DecodeInRun(PendingRead& read) {
@@ -206,7 +219,7 @@ bool ChunkReader::DecodeInRun(PendingRead& read) {
   // A member that is being rebuilt is likely to lack the chunk.
   for (const bool is_incomplete : {false, true}) {
     for (uint32_t index = 0; index < read.code().GetWidth(); ++index) {
-      if (index == reader.chunk.member_index || read.set.members[index].is_incomplete != is_incomplete)
+      if (index == reader.chunk.id.member_index || read.set.members[index].is_incomplete != is_incomplete)
         continue;
       const Source source = DescribeSource(read, index);
       if (source.data || (!source.disks.empty() && IsPromising(source.disks.front(), source.chunk)))
@@ -216,13 +229,14 @@ bool ChunkReader::DecodeInRun(PendingRead& read) {
   // The only source of a copy streams without help.
   const size_t count = read.code().data_count;
   return count > 1 && sources.size() >= count &&
-         runs_.StartRun(reader, *read.piece.base, read.request, std::span(sources).first(count));
+         runs_.StartRun(reader, *read.piece.base, read.request, std::span(sources).first(count),
+                        [this](const RunDecoder::JobChunk& chunk) { return ListPendingPieces(chunk); });
 }
 
 void ChunkReader::AdvanceRead(PendingRead& read) {
   Source& target = read.target;
   if (target.data) {
-    KeepForDecoding(read);
+    if (!runs_.IsAwaited(read.id)) KeepForDecoding(read);
     return FinishPart(read, std::move(*target.data));
   }
   const auto send_if = [&](Source& source, bool must_be_promising) {
@@ -370,6 +384,7 @@ void ChunkReader::CancelRequests(PendingRead& read) {
 
 void ChunkReader::CompleteRead(PendingRead& read, Result<Buffer> result) {
   CancelRequests(read);
+  runs_.DeliverPiece(read.id, result ? &*result : nullptr);
   Callback<Buffer> done = std::move(read.done);
   reads_.erase(uint64_t{read.id});
   done(std::move(result));

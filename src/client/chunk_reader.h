@@ -45,6 +45,7 @@ class ChunkReader {
   void StartRead(PendingRead& read);
   Source DescribeSource(const PendingRead& read, uint8_t member_index);
   RunDecoder::Reader DescribeRunReader(const PendingRead& read);
+  std::vector<RunDecoder::PendingPiece> ListPendingPieces(const RunDecoder::JobChunk& chunk) const;
   // Keeps the data of `read` if a later cell of its stripe may have to be decoded.
   void KeepForDecoding(const PendingRead& read);
   // Returns true if a run will answer `read`.

@@ -320,10 +320,14 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   // The leader leaves the unit closed while its group is unavailable.
   void ReopenBase(Piece piece, uint32_t index) {
     if (piece.retry_count++ == 0) return ResolveLayout(piece, index, /*must_be_fresh=*/true);
+    Callback<void> resume = context_.deadlines.Guard<void>(
+        GetDeadline(piece), /*may_have_taken_effect=*/false, "waiting for the group of migrated data",
+        [this, self = shared_from_this(), piece, index](Result<void> waited) {
+          waited ? ResolveLayout(piece, index, /*must_be_fresh=*/true)
+                 : FailPiece(piece, std::move(waited.error()));
+        });
     context_.executor.ScheduleAfter(ComputeBackoff(context_.executor, piece.retry_count, 250us, 1s),
-                                    [this, self = shared_from_this(), piece, index] {
-                                      ResolveLayout(piece, index, /*must_be_fresh=*/true);
-                                    });
+                                    [resume = std::move(resume)]() mutable { resume({}); });
   }
 
   void ResolveLayout(const Piece& piece, uint32_t index, bool must_be_fresh = false) {

@@ -56,6 +56,16 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
         done_(std::move(done)) {}
 
   void Start() {
+    // The waits for a backoff, a map, a layout or another read's requests have no deadline of their own.
+    end_deadline_guard_ = context_.deadlines.Guard<void>(
+        request_.deadline, /*may_have_taken_effect=*/false, "waiting for migrated data",
+        [this, weak_self = weak_from_this()](Result<void> result) {
+          const std::shared_ptr<UnitRead> self = weak_self.lock();
+          if (result || !self) return;
+          Finish(last_failure_.empty()
+                     ? ForwardError(result)
+                     : request_.deadline.MakeExpiryError(/*may_have_taken_effect=*/false, last_failure_));
+        });
     if (access_.file->base_lease.Covers(range_)) {
       group_reply_ = StorageReply{.unwritten_ranges = {range_}};
     } else {
@@ -69,6 +79,7 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
   void ReadGroup() {
     group_request_id_ = context_.storage.Submit(
         request_, [this, self = shared_from_this()](const StorageRequest&, Result<StorageReply> reply) {
+          if (!done_) return;  // A paced reply arrives even after Cancel.
           if (!reply) return Finish(std::move(reply));
           group_reply_ = std::move(*reply);
           Advance();
@@ -94,15 +105,13 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
 
   // Only a base that is still in the layout afterwards has lost data.
   void HandleMissingData(Error error) {
+    last_failure_ = error.message;
     FetchLayout([this, error = std::move(error)](bool is_confirmed) {
-      if (is_confirmed && error.code == ErrorCode::kCorrupt) {
-        base_data_ = tl::unexpected(error);
-      } else if (request_.deadline.HasPassed(context_.executor.GetTime())) {
-        base_data_ = request_.deadline.MakeExpiryError(/*may_have_taken_effect=*/false, error.message);
-      } else {
+      if (!is_confirmed || error.code != ErrorCode::kCorrupt) {
         return RunAfter(ComputeBackoff(context_.executor, failure_count_++, 10ms, kMaxRetryDelay),
                         &UnitRead::ReadBase);
       }
+      base_data_ = tl::unexpected(error);
       Advance();
     });
   }
@@ -186,7 +195,7 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
       Finish(MergeBaseData(range_, std::move(*group_reply_), **base_data_,
                            !base_ || base_->base().has_exact_holes));
     } else if (std::ranges::none_of(group_reply_->unwritten_ranges, is_in_base)) {
-      Finish(std::move(*group_reply_));
+      Finish(MergeBaseData(range_, std::move(*group_reply_), /*base_data=*/{}, /*has_exact_holes=*/true));
     } else if (base_data_ && base_data_->error().code == ErrorCode::kCorrupt && !is_base_read_exact_) {
       base_data_.reset();
       ReadBase();
@@ -200,6 +209,7 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
     context_.storage.Cancel(group_request_id_);
     context_.bases.Cancel(base_ticket_);
     if (timer_ != 0) context_.executor.CancelTimer(timer_);
+    end_deadline_guard_({});
     std::exchange(done_, nullptr)(request_, std::move(reply));
   }
 
@@ -220,6 +230,8 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
   std::optional<Result<std::vector<BaseData>>> base_data_;
   TimerId timer_ = 0;
   uint32_t failure_count_ = 0;
+  std::string last_failure_;  // Of a read of the base.
+  Callback<void> end_deadline_guard_;
 };
 
 }  // namespace
@@ -238,39 +250,43 @@ void SubmitUnitRead(const HandleAccess& access, StorageRequest request, StorageC
 StorageReply MergeBaseData(ByteRange range, StorageReply reply, const std::vector<BaseData>& base_data,
                            bool has_exact_holes) {
   const std::vector<BaseData> parts = ClipBaseData(base_data, reply.unwritten_ranges);
-  if (parts.empty()) return reply;
-  const uint64_t length = range.end - range.begin;
-  StorageReply merged{
-      .valid_length = static_cast<uint32_t>(std::max<uint64_t>(
-          reply.valid_length, parts.back().file_offset + parts.back().data.size() - range.begin)),
-      .payload = parts.front().data};
-  if (merged.payload.size() != length) {
-    merged.payload =
-        reply.payload.empty() ? Buffer::Allocate(length) : Buffer::CopyFrom(reply.payload.view());
-    if (reply.payload.empty()) std::memset(merged.payload.data(), 0, length);
-    for (const auto& [offset, data] : parts)
-      data.view().copy(merged.payload.data() + (offset - range.begin), data.size());
+  const uint32_t group_length = reply.valid_length;
+  if (!parts.empty()) {
+    const uint64_t length = range.end - range.begin;
+    reply.valid_length = static_cast<uint32_t>(
+        std::max<uint64_t>(group_length, parts.back().file_offset + parts.back().data.size() - range.begin));
+    if (parts.front().data.size() == length) {
+      reply.payload = parts.front().data;
+    } else {
+      const bool has_payload = !reply.payload.empty();
+      reply.payload = has_payload ? Buffer::CopyFrom(reply.payload.view()) : Buffer::Allocate(length);
+      if (!has_payload) std::memset(reply.payload.data(), 0, length);
+      for (const auto& [offset, data] : parts)
+        data.view().copy(reply.payload.data() + (offset - range.begin), data.size());
+    }
   }
 
-  // The reply does not list the holes of truncations, so a zero that may be in one counts as a hole.
-  uint64_t hole_end = 0;
+  // Where the base has no data, the unwritten ranges are holes, and so is all that follows the group's data.
+  uint64_t hole_end = reply.hole_end;
   uint64_t position = 0;
+  auto unwritten = reply.unwritten_ranges.begin();
   const auto scan_until = [&](uint64_t end) {
-    end = std::min<uint64_t>(end, merged.valid_length);
-    const uint64_t invalid_begin = std::max<uint64_t>(position, reply.valid_length);
-    hole_end = std::max({hole_end,
-                         FindLastZeroEnd(merged.payload, position, std::min<uint64_t>(end, reply.hole_end)),
-                         invalid_begin < end ? end : 0});
+    if (std::max<uint64_t>(position, group_length) < end) hole_end = std::max(hole_end, end);
+    for (; unwritten != reply.unwritten_ranges.end() && unwritten->begin - range.begin < end; ++unwritten) {
+      const uint64_t unwritten_end = std::min(unwritten->end - range.begin, end);
+      if (unwritten_end > position) hole_end = std::max(hole_end, unwritten_end);
+      if (unwritten->end - range.begin > end) break;
+    }
   };
   for (const auto& [offset, data] : parts) {
     const uint64_t begin = offset - range.begin;
     scan_until(begin);
     position = begin + data.size();
-    if (!has_exact_holes) hole_end = std::max(hole_end, FindLastZeroEnd(merged.payload, begin, position));
+    if (!has_exact_holes) hole_end = std::max(hole_end, FindLastZeroEnd(reply.payload, begin, position));
   }
-  scan_until(length);
-  merged.hole_end = static_cast<uint32_t>(hole_end);
-  return merged;
+  scan_until(reply.valid_length);
+  reply.hole_end = static_cast<uint32_t>(hole_end);
+  return reply;
 }
 
 }  // namespace fairfs

@@ -11,7 +11,7 @@ namespace fairfs {
 void SubmitUnitRead(const HandleAccess& access, StorageRequest request, StorageCallback done);
 
 // Puts the parts of `base_data` that lie in `reply.unwritten_ranges` into `reply`, which answers a read of
-// `range`. Unless `has_exact_holes`, zeros in `base_data` may be holes.
+// `range`, and counts the rest of them as holes. Unless `has_exact_holes`, zeros in `base_data` may be holes.
 StorageReply MergeBaseData(ByteRange range, StorageReply reply, const std::vector<BaseData>& base_data,
                            bool has_exact_holes);
 

@@ -15,6 +15,7 @@ TEST(MergeBaseDataTest, AgreesWithAModelOfEachByte) {
   for (int round = 0; round < 20000; ++round) {
     std::string group_bytes(kLength, '\0');
     std::string expected = group_bytes;
+    std::string truncation_holes(kLength, '-');
     StorageReply reply;
     std::vector<BaseData> base_data;
     for (uint32_t index = 0; index < kLength; ++index) {
@@ -23,6 +24,7 @@ TEST(MergeBaseDataTest, AgreesWithAModelOfEachByte) {
       const bool is_in_base = random() % 2 == 0;
       if (is_in_base) base_data.push_back({offset, Buffer::CopyFrom("b")});
       if (state == 0) group_bytes[index] = expected[index] = 'g';
+      if (state == 2) truncation_holes[index] = 'h';
       if (state != 1) continue;
       reply.unwritten_ranges.push_back({offset, offset + 1});
       if (is_in_base) expected[index] = 'b';
@@ -33,7 +35,8 @@ TEST(MergeBaseDataTest, AgreesWithAModelOfEachByte) {
       const auto valid_length = static_cast<uint32_t>(bytes.find_last_not_of('\0') + 1);
       return std::pair(valid_length, static_cast<uint32_t>(bytes.substr(0, valid_length).rfind('\0') + 1));
     };
-    std::tie(reply.valid_length, reply.hole_end) = measure_bytes(group_bytes);
+    reply.valid_length = measure_bytes(group_bytes).first;
+    reply.hole_end = static_cast<uint32_t>(truncation_holes.substr(0, reply.valid_length).rfind('h') + 1);
     reply.payload = Buffer::CopyFrom(group_bytes);
     const StorageReply merged = MergeBaseData(kRange, std::move(reply), base_data, /*has_exact_holes=*/true);
     ASSERT_EQ(merged.payload.view(), expected) << "round " << round;

@@ -100,8 +100,8 @@ struct ReadReply {
   // has no data.
   bool is_redirected = false;
   uint32_t hole_end = 0;  // In the payload: the end of the last hole within `valid_length`, or 0.
-  // Sorted file ranges of the request in which the object has neither data nor the hole of a truncation. The
-  // segment's base supplies them. Empty if `known_base` is 0. If they cover the request, there is no payload.
+  // Sorted file ranges with neither data nor a truncation's hole, which the base supplies. `hole_end` ignores
+  // them if `is_in_base`. Empty if `known_base` is 0. If they cover the request, there is no payload.
   std::vector<ByteRange> unwritten_ranges;
   bool has_ignored_data = false;  // They include stored data for which MayPrecedeBase holds.
 };

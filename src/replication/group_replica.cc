@@ -38,6 +38,16 @@ uint64_t FindLastHoleEnd(const ReadPlan& plan, uint64_t end) {
   return end;
 }
 
+// As FindLastHoleEnd, but without the ranges of ListUnwrittenRanges.
+uint64_t FindLastTruncationHoleEnd(const ReadPlan& plan, uint64_t end) {
+  for (auto planned = plan.extents.rbegin(); planned != plan.extents.rend(); ++planned) {
+    const Extent& extent = planned->extent;
+    if (extent.offset < end && extent.is_hole && !IsLostPageVersion(extent.version))
+      return std::min(extent.end(), end);
+  }
+  return plan.offset;
+}
+
 // True for the retry of a write that a later write of an earlier epoch may have overwritten.
 bool MayBeOverwritten(const ReplicateRequest& request) {
   return !request.is_latest && std::ranges::any_of(request.record.pieces, [&](const Piece& piece) {
@@ -439,7 +449,8 @@ void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_
     }
   }
   const uint64_t valid_end = std::clamp(*data_end, request.offset, end);
-  const uint64_t hole_end = FindLastHoleEnd(plan, valid_end);
+  const uint64_t hole_end = request.target.is_in_base ? FindLastTruncationHoleEnd(plan, valid_end)
+                                                      : FindLastHoleEnd(plan, valid_end);
   std::vector<ByteRange> unwritten_ranges;
   if (data_length != request.length && request.target.known_base != BaseId{})
     unwritten_ranges = ListUnwrittenRanges(plan);

@@ -144,16 +144,52 @@ TEST_F(BaseReadTest, LostBlockFailsOnlyItsOwnReadsAndOnlyUntilItIsOverwritten) {
 
 TEST_F(BaseReadTest, StreamDecodesALostCellInOneRunAndSurvivesTheLossOfItsSource) {
   // Each cell is read once, except in the first stripe, where the stream is not known yet.
-  EXPECT_LE(StreamWithLostMember(/*member_index=*/0, /*is_source_lost=*/false), kFileSize + 256 * kKiB);
-  for (const size_t member_index : {0, 1}) StreamWithLostMember(member_index, /*is_source_lost=*/true);
+  for (const size_t member_index : {0, 1}) {
+    EXPECT_LE(StreamWithLostMember(member_index, /*is_source_lost=*/false), kFileSize + 256 * kKiB);
+    StreamWithLostMember(member_index, /*is_source_lost=*/true);
+  }
 }
 
-// OTHER702: a read that passes from an intact cell into the lost one asks for its first part also as a
-// source.
-TEST_F(BaseReadTest, KnownIssueStreamReadsTheEndOfACellTwice) {
-  const uint64_t requested_bytes = StreamWithLostMember(/*member_index=*/1, /*is_source_lost=*/false);
-  EXPECT_GT(requested_bytes, kFileSize + 256 * kKiB);
-  EXPECT_LE(requested_bytes, kFileSize + 256 * kKiB + 3 * kReadSize);
+TEST_F(BaseReadTest, ReadDoesNotWaitForTheRunOfAnotherJob) {
+  StartWithMigratedFile();
+  FindMemberHosts(1).back()->Kill();
+  RunFor(3s);
+  User& user = AddUser();
+  const File stream = Open(user, /*is_writable=*/false);
+  const OpenRequest other_request{.context = {.job = "other"}, .path = {.path = "file"}};
+  const File other = user.files.emplace_back(
+      Wait<File>([&](auto done) { user.core.Open(other_request, 0, {}, std::move(done)); }).value());
+  // A read of the client asks for at most kReadSize bytes, so a longer request belongs to a run.
+  const auto has_run = std::make_shared<bool>();
+  cluster_->network().AddDeliveryFilter([has_run](const Envelope& envelope, Delivery& delivery) {
+    if (envelope.type != ReadChunkRequest::kType || envelope.size < kReadSize + 4 * kKiB) return;
+    *has_run = true;
+    delivery.delay += 1s;
+  });
+  std::string bytes(kReadSize, '?');
+  bool is_done = true;
+  uint64_t offset = 0;
+  for (; !*has_run; offset += kReadSize) {
+    ASSERT_LT(offset, kFileSize);
+    is_done = false;
+    stream->Read(offset, bytes, {}, [&](const Result<size_t>&) { is_done = true; });
+    ASSERT_TRUE(cluster_->scheduler().RunUntil([&] { return is_done || *has_run; }, 10s));
+  }
+  EXPECT_EQ(Read(other, offset, 100, /*timeout=*/300ms).value_or("error"), data_.substr(offset, 100));
+  EXPECT_FALSE(is_done);
+  ASSERT_TRUE(cluster_->scheduler().RunUntil([&] { return is_done; }, 10s));
+}
+
+TEST_F(BaseReadTest, ReadOfUnavailableChunksEndsAtItsDeadline) {
+  StartWithMigratedFile();
+  const File reader = Open(AddUser(), /*is_writable=*/false);
+  for (StorageHost* host : FindMemberHosts(3)) host->Kill();
+  RunFor(3s);
+  for (Duration timeout = 3s; timeout < 4s; timeout += 250ms) {
+    const TimePoint start_time = cluster_->scheduler().GetTime();
+    EXPECT_ERROR(Read(reader, 0, kReadSize, timeout), ErrorCode::kDeadlineExceeded);
+    EXPECT_LE((cluster_->scheduler().GetTime() - start_time - timeout) / 1ms, 21);
+  }
 }
 
 TEST_F(BaseReadTest, UnalignedStreamsOfAWideCodeDecodeRightWithTwoServersDown) {

@@ -124,8 +124,7 @@ TEST_F(MigratedWriteTest, AppendAfterATruncatingOpenOfAReopenedBaseStartsAtZero)
   ExpectContents(file, "new");
 }
 
-// OTHER361, expected to fail.
-TEST_F(MigratedWriteTest, KnownIssueZeroBesideMigratedDataWaitsForADeadWriter) {
+TEST_F(MigratedWriteTest, ZeroBesideMigratedDataDoesNotWaitForADeadWriter) {
   StartCluster();
   const File dead_writer = Open(AddUser());
   const File writer = Open(AddUser());
@@ -140,7 +139,7 @@ TEST_F(MigratedWriteTest, KnownIssueZeroBesideMigratedDataWaitsForADeadWriter) {
   const TimePoint start_time = cluster_->scheduler().GetTime();
   EXPECT_EQ(Read(Open(AddUser(), /*is_writable=*/false), 0, 8).value(), zeros + "grated");
   const int64_t latency_ms = (cluster_->scheduler().GetTime() - start_time) / 1ms;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency_ms, 2000), "latency_ms");
+  EXPECT_LT(latency_ms, 2000);
 }
 
 // Appenders and workers run beside the faults.
