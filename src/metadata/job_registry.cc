@@ -163,14 +163,16 @@ void JobRegistry::ExpireIdleJobs() {
   std::erase_if(request_times_, [&](const auto& entry) {
     return !jobs_.contains(entry.first) && now - entry.second > kRecentJobTimeout;
   });
-  // A failed epilog leaves a batch job behind. Other settings give way only to keep the table from filling.
-  const bool is_over_half_full = std::ssize(jobs_) + std::ssize(accounts_) > kMaxJobTableEntryCount / 2;
+  // An idle job may only be suspended, so settings are removed only to keep the table from filling.
+  const int64_t excess_count = std::ssize(jobs_) + std::ssize(accounts_) - kMaxJobTableEntryCount / 2;
+  // A failed epilog leaves a batch job behind, so those are first, and among them the longest idle.
+  std::vector<std::tuple<bool, WallTime, std::string>> candidates;
   Transaction transaction(state_);
   for (const auto& [name, committed_job] : jobs_) {
     if (transaction.time() - committed_job.active_time < kActiveTimeResolution || IsSystemJob(name)) continue;
     const auto request = request_times_.find(name);
     const bool is_active = request != request_times_.end() && now - request->second < kActiveTimeResolution;
-    if (!is_active && !is_over_half_full && !IsBatchJob(name)) continue;
+    if (!is_active && excess_count <= 0) continue;
     std::string key = MakeKey(Table::kJob, name);
     std::optional<JobRecord> job = transaction.Get<JobRecord>(key);
     if (!job) continue;
@@ -178,9 +180,13 @@ void JobRegistry::ExpireIdleJobs() {
       job->active_time = transaction.time();
       transaction.Put(std::move(key), *job);
     } else if (transaction.time() - job->active_time > kIdleTimeout &&
-               now - start_time_ > kActiveTimeResolution && AdvanceJobTable(transaction, -1)) {
-      transaction.Erase(std::move(key));
+               now - start_time_ > kActiveTimeResolution) {
+      candidates.emplace_back(!IsBatchJob(name), job->active_time, std::move(key));
     }
+  }
+  std::ranges::sort(candidates);
+  for (int64_t index = 0; index < std::min(excess_count, std::ssize(candidates)); ++index) {
+    if (AdvanceJobTable(transaction, -1)) transaction.Erase(std::get<std::string>(candidates[index]));
   }
   transaction.Submit();
 }

@@ -13,8 +13,8 @@ Result<void> AdvanceJobTable(Transaction& transaction, int added_entry_count);
 
 class JobRegistry {
  public:
-  // The settings of a Slurm job, or of any job in a table that is over half full, are removed after this long
-  // without a metadata request.
+  // While the table is over half full, the settings of a job may be removed once it has sent no metadata
+  // request for this long.
   static constexpr Duration kIdleTimeout = 7 * 24h;
 
   explicit JobRegistry(SpeculativeState& state);

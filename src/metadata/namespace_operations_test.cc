@@ -233,35 +233,57 @@ class IdleJobTest : public testing::Test {
   // A leader removes no job in its first hour.
   IdleJobTest() { cluster.executor.RunFor(65min); }
 
-  // Returns whether `name` keeps its settings through eight days without a request.
-  bool KeepsSettings(const std::string& name) {
-    EXPECT_OK(client.Call(SetJobRequest{.name = name, .weight = 8}));
+  void SetJob(const std::string& name) { EXPECT_OK(client.Call(SetJobRequest{.name = name, .weight = 8})); }
+
+  void FillHalfOfTable(std::string_view prefix) {
+    for (int index = 0; index < 10'000; ++index) {
+      client.Send(client.Prepare(SetJobRequest{.name = fmt::format("{}.{}", prefix, index)}),
+                  [](const auto& reply) { EXPECT_OK(reply); });
+      if (index % 200 == 199) cluster.executor.RunFor(1s);
+    }
+  }
+
+  // Returns the jobs that keep their settings through eight days without a request.
+  std::set<std::string> ListJobsAfterIdleWeek() {
     cluster.executor.StepWallClock(8 * 24h);
     cluster.executor.RunFor(2min);
     const std::vector<JobInfo> jobs = client.Call(ListJobsRequest()).value().jobs;
-    return std::ranges::any_of(
-        jobs, [&](const JobInfo& job) { return job.settings.name == name && job.is_configured; });
+    std::set<std::string> names;
+    for (const JobInfo& job : jobs) {
+      if (job.is_configured) names.insert(job.settings.name);
+    }
+    return names;
   }
 
   TestCluster cluster{1};
   TestClient client{cluster};
 };
 
-TEST_F(IdleJobTest, UserJobKeepsItsSettings) { EXPECT_TRUE(KeepsSettings("user.1001")); }
+TEST_F(IdleJobTest, UserJobAndSlurmJobKeepTheirSettings) {
+  SetJob("user.1001");
+  SetJob("slurm.1.cluster");
+  const std::set<std::string> names = ListJobsAfterIdleWeek();
+  EXPECT_TRUE(names.contains("user.1001"));
+  EXPECT_TRUE(names.contains("slurm.1.cluster"));
+}
 
-TEST_F(IdleJobTest, JobsAreRemovedIfTheTableIsOverHalfFull) {
-  for (int index = 0; index < 10'000; ++index) {
-    client.Send(client.Prepare(SetJobRequest{.name = fmt::format("batch.{}", index)}),
-                [](const auto& reply) { EXPECT_OK(reply); });
-    if (index % 200 == 199) cluster.executor.RunFor(1s);
-  }
-  EXPECT_FALSE(KeepsSettings("batch.last"));
+TEST_F(IdleJobTest, LongestIdleBatchJobsAreRemovedIfTheTableIsOverHalfFull) {
+  SetJob("user.1001");
+  FillHalfOfTable("slurm");
+  SetJob("slurm.0.suspended");
+  const std::set<std::string> names = ListJobsAfterIdleWeek();
+  EXPECT_EQ(names.size(), 10'000);
+  EXPECT_TRUE(names.contains("user.1001"));
+  EXPECT_TRUE(names.contains("slurm.0.suspended"));
 }
 
 // OTHER58, expected to fail.
-TEST_F(IdleJobTest, KnownIssueSlurmJobLosesItsSettings) {
-  const bool has_settings = KeepsSettings("slurm.1.cluster");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_settings), "has_settings");
+TEST_F(IdleJobTest, KnownIssueJobLosesItsSettingsInALargeTable) {
+  SetJob("first");
+  FillHalfOfTable("batch");
+  const std::set<std::string> names = ListJobsAfterIdleWeek();
+  EXPECT_EQ(names.size(), 10'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(names.contains("first")), "first");
 }
 
 TEST_F(NamespaceTest, UserCannotClaimGroupsThatItHasNotProved) {
