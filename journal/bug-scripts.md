@@ -97,7 +97,7 @@ restored them: `RandomReaderBelowItsLimitDoesNotWait` and `LimitedJobWithLargeRe
 | WRONG101 | `history/append_is_duplicated_after_lost_page` | `WriteThatSurvivesALostPageIsNotAppliedAgain` |
 | WRONG101 | `history/retry_after_lost_page_undoes_later_write` | `WriteThatSurvivesALostPageIsNotAppliedAgain` |
 | WRONG102 | `operator/audit_undoes_explicit_modification_time` | `AuditKeepsAnExplicitModificationTime` |
-| SEC5 | `permissions/one_path_deposes_every_leader` | `PathWithTooManyComponentsInItsSymlinksIsRefused` |
+| SEC5 | `permissions/one_path_deposes_every_leader` | `LaterRequestOvertakesTheResolutionOfALongPath` |
 | SEC8 | `permissions/fsspec_mv_exposes_private_directory` | `test_fsspec_mv_into_project_keeps_permissions` |
 | SEC8 | `permissions/fsspec_mv_grants_acl_mask_to_group` | `test_fsspec_mv_into_project_keeps_acls` |
 | SEC8 | `permissions/fsspec_repeated_mv_keeps_temporary_mode` | `test_fsspec_repeated_mv_into_project_keeps_permissions` |

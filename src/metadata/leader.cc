@@ -271,9 +271,17 @@ void Leader::ExecuteRequests() {
 void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request, TimePoint now) {
   const Route& route = *FindRoute(request->message.type);
   Transaction transaction(state_, /*may_block=*/request->prefetch_count >= kMaxPrefetchesPerRequest);
-  Operation operation{
-      transaction, request->peer,   request->context,         request->job,        cluster_, mover_,
-      auditor_,    shared_handles_, options_.sign_capability, request->credentials};
+  Operation operation{transaction,
+                      request->peer,
+                      request->context,
+                      request->job,
+                      cluster_,
+                      mover_,
+                      auditor_,
+                      shared_handles_,
+                      options_.sign_capability,
+                      request->credentials,
+                      request->path_checkpoints};
   operation.clock_offset = report_clock_.GetOffset();
   operation.may_wait = now - request->arrival_time < kMaxBlockedTime;
   leases_.BeginRequest(route.scope, request->context.id);
@@ -290,7 +298,13 @@ void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request, TimePoint no
   if (!body && !route.is_mutation) transaction.DiscardWrites();
   queue_.Charge(request->job, transaction.access_count(), transaction.Submit());
   const std::shared_ptr<NoticeBarrier> barrier = leases_.EndRequest();
+  const uint64_t required_batch = std::max(request->required_batch, transaction.required_batch());
 
+  if (!body && operation.has_unfinished_path) {
+    request->required_batch = required_batch;
+    DelayReply(barrier, request->done);
+    return queue_.PushBack(std::move(request));
+  }
   if (operation.blocking_file && operation.blocking_grant)
     leases_.buffer_grants().RevokeGrant(*operation.blocking_file, *operation.blocking_grant);
   if (operation.blocking_file && executor_.GetTime() - request->arrival_time < kMaxBlockedTime &&
@@ -307,13 +321,12 @@ void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request, TimePoint no
     DelayReply(leases_.holders().previous_term_barrier(), request->done);
   }
   if (route.is_mutation && !operation.is_unlogged) disk_witness_.DelayReply(request->done);
-  if (state_.IsConfirmed(transaction.required_batch())) return request->done(std::move(reply));
-  state_.WaitUntilConfirmed(
-      transaction.required_batch(),
-      [reply = std::move(reply), done = std::move(request->done)](Result<void> confirmed) mutable {
-        if (!confirmed) return done(ForwardError(confirmed));
-        done(std::move(reply));
-      });
+  if (state_.IsConfirmed(required_batch)) return request->done(std::move(reply));
+  state_.WaitUntilConfirmed(required_batch, [reply = std::move(reply), done = std::move(request->done)](
+                                                Result<void> confirmed) mutable {
+    if (!confirmed) return done(ForwardError(confirmed));
+    done(std::move(reply));
+  });
 }
 
 Result<std::string> Leader::ExecuteMutation(Operation& operation, const Route& route,

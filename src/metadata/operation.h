@@ -4,6 +4,7 @@
 #include "metadata/caller_credentials.h"
 #include "metadata/inodes.h"
 #include "metadata/metadata_options.h"
+#include "metadata/path_checkpoint.h"
 #include "metadata/space_demand.h"
 
 namespace fairfs {
@@ -26,6 +27,7 @@ struct Operation {
   SharedHandleTable& shared_handles;
   const CapabilitySigner& sign_capability;
   const CallerCredentials& caller;
+  std::vector<PathCheckpoint>& path_checkpoints;  // They last for all executions of the request.
   Duration clock_offset{};  // Added to a wall time, it gives the time on the ReportClock.
 
   // Set with a failure: the request is executed again once this file's truncation or move is complete.
@@ -34,6 +36,8 @@ struct Operation {
   std::optional<Truncation> awaited_truncation;
   // Set with `blocking_file` if the request waits for the release of this grant.
   std::optional<BufferGrantRecord> blocking_grant;
+  // Set with a failure: a checkpoint has advanced, and the request is queued again.
+  bool has_unfinished_path = false;
   // Set with an error if the deletion of trash could help.
   std::optional<SpaceDemand> space_demand;
   // Set with a success: the mutation has changed nothing, so a retry may be executed again.

@@ -11,9 +11,11 @@
 namespace fairfs {
 namespace {
 
-constexpr int kMaxSymlinkCount = 40;
-// Of a path and all of its symlinks. This bounds the time for which one request holds the leader.
+constexpr size_t kMaxSymlinkCount = 40;
+// Of a path and its symlinks, in one execution of a request. This bounds the time for which that holds the
+// leader. Each execution advances, because the remainder of a path has fewer.
 constexpr int kMaxComponentCount = 4096;
+static_assert(kMaxComponentCount > kMaxPathLength / 2 + 1);
 // A mount caches up to 32,768 handles of closed files.
 constexpr size_t kMaxScannedHandleCount = 65536;
 constexpr size_t kHandlePageSize = 4096;
@@ -107,6 +109,18 @@ Result<void> CheckReachable(Operation& operation, const Inode& inode) {
     return MakeError(ErrorCode::kUnavailable, "the unlogged handles of file {} are being recalled", id);
   return MakeError(ErrorCode::kPermissionDenied, "uid {} may not search a directory above inode {}",
                    operation.credentials().uid, id);
+}
+
+// Returns the directory in which `checkpoint` continues. The touches of its symlinks were discarded with the
+// earlier executions.
+Result<Inode> ResumePath(Operation& operation, const PathCheckpoint& checkpoint) {
+  for (const FileId id : checkpoint.symlinks) {
+    if (Result<Inode> symlink = LoadVisibleInode(operation.transaction, id))
+      TouchSymlink(operation.transaction, *symlink);
+  }
+  Result<Inode> directory = LoadVisibleInode(operation.transaction, checkpoint.base);
+  if (directory) return directory;
+  return MakeError(ErrorCode::kNotFound, "a directory of '{}' has been removed", checkpoint.initial_path);
 }
 
 void TouchDirectory(Transaction& transaction, Inode& directory) {
@@ -205,20 +219,28 @@ Result<void> ValidatePath(std::string_view path) {
 
 Result<ResolvedPath> ResolvePath(Operation& operation, const PathReference& reference, LastComponent last) {
   FAIRFS_RETURN_IF_ERROR(ValidatePath(reference.path));
-  std::string expanded_path;
-  std::string_view path = reference.path;
-  FileId base = reference.base;
+  const auto stored = std::ranges::find_if(operation.path_checkpoints, [&](const PathCheckpoint& other) {
+    return other.initial_base == reference.base && other.initial_path == reference.path &&
+           other.last_component == static_cast<uint8_t>(last);
+  });
+  const bool is_resumed = stored != operation.path_checkpoints.end();
+  // The caller may own the base, or have it open, inside a private tree.
+  PathCheckpoint checkpoint =
+      is_resumed
+          ? *stored
+          : PathCheckpoint{.base = reference.path.starts_with('/') ? kRootDirectory : reference.base,
+                           .may_ascend = operation.peer.IsTrusted() || reference.base == kRootDirectory};
+  std::string_view path = is_resumed ? checkpoint.path : reference.path;
   int component_count = 0;
-  // The caller may own `base`, or have it open, inside a private tree.
-  bool may_ascend = operation.peer.IsTrusted() || base == kRootDirectory;
-  for (int symlink_count = 0; symlink_count <= kMaxSymlinkCount; ++symlink_count) {
-    if (path.starts_with('/')) base = kRootDirectory;
-    Result<Inode> start =
-        symlink_count == 0 ? LoadReachableInode(operation, base) : LoadInode(operation.transaction, base);
+  while (checkpoint.symlinks.size() <= kMaxSymlinkCount) {
+    Result<Inode> start = checkpoint.symlinks.empty() ? LoadReachableInode(operation, checkpoint.base)
+                          : component_count == 0      ? ResumePath(operation, checkpoint)
+                                                      : LoadInode(operation.transaction, checkpoint.base);
     if (!start) return ForwardError(start);
     ResolvedPath resolved{.inode = std::move(*start), .has_trailing_slash = path.ends_with('/')};
     const bool follows_last = last == LastComponent::kFollow ||
                               (last == LastComponent::kFollowIfTrailingSlash && resolved.has_trailing_slash);
+    bool may_ascend = checkpoint.may_ascend;
     std::optional<std::string> target;
     while (!target) {
       const std::string_view name = ConsumeComponent(path);
@@ -231,8 +253,13 @@ Result<ResolvedPath> ResolvePath(Operation& operation, const PathReference& refe
       if (!resolved.inode)
         return MakeError(ErrorCode::kNotFound, "directory '{}' does not exist", resolved.name);
       if (++component_count > kMaxComponentCount) {
-        return MakeError(ErrorCode::kNameTooLong, "the path and its symlinks have over {} components",
-                         kMaxComponentCount);
+        checkpoint.initial_base = reference.base;
+        checkpoint.initial_path = reference.path;
+        checkpoint.last_component = static_cast<uint8_t>(last);
+        if (!operation.transaction.IsAborted())
+          (is_resumed ? *stored : operation.path_checkpoints.emplace_back()) = std::move(checkpoint);
+        operation.has_unfinished_path = true;
+        return MakeError(ErrorCode::kUnavailable, "the resolution of '{}' is unfinished", reference.path);
       }
       if (name == ".." && resolved.inode->IsDirectory() && !std::exchange(may_ascend, true)) {
         const Result<bool> is_searchable = AreAncestorsSearchable(operation, resolved.inode->parent);
@@ -250,8 +277,10 @@ Result<ResolvedPath> ResolvePath(Operation& operation, const PathReference& refe
     }
     if (!path.empty() || resolved.has_trailing_slash) target->append("/").append(path);
     FAIRFS_RETURN_IF_ERROR(ValidatePath(*target));
-    path = expanded_path = std::move(*target);
-    base = resolved.directory.GetId();
+    path = checkpoint.path = std::move(*target);
+    checkpoint.base = path.starts_with('/') ? kRootDirectory : resolved.directory.GetId();
+    checkpoint.symlinks.push_back(resolved.inode->GetId());
+    checkpoint.may_ascend = may_ascend;
   }
   return MakeError(ErrorCode::kSymlinkLoop, "'{}' leads through more than {} symlinks", reference.path,
                    kMaxSymlinkCount);

@@ -50,7 +50,8 @@ constexpr LastComponent SelectLastComponent(bool follow_symlink) {
   return follow_symlink ? LastComponent::kFollow : LastComponent::kFollowIfTrailingSlash;
 }
 
-// Succeeds also if only the last component is missing.
+// Succeeds also if only the last component is missing. A long resolution fails with `has_unfinished_path`,
+// and continues in the request's next execution.
 Result<ResolvedPath> ResolvePath(Operation& operation, const PathReference& reference, LastComponent last);
 Result<Inode> ResolveInode(Operation& operation, const PathReference& reference, bool follow_symlink);
 

@@ -1,5 +1,4 @@
 // No request, release or election may hold the leader's thread for long.
-#include <gtest/gtest-spi.h>
 #include "metadata/schema.h"
 #include "metadata/test_cluster.h"
 
@@ -18,6 +17,19 @@ class RequestBoundsTest : public testing::Test {
     }
   }
 
+  // Makes the directory `name`0, and symlinks `name`1 and so on. Each reaches the previous one in 2,000
+  // components.
+  void MakeSymlinkChain(const std::string& name, int length) {
+    ASSERT_OK(client.MakeDirectory(name + "0", 0755));
+    std::string prefix;
+    while (prefix.size() < 4000) prefix += "./";
+    for (int index = 1; index <= length; ++index) {
+      ASSERT_OK(client.Call(MakeNodeRequest{.path = {.path = name + std::to_string(index)},
+                                            .type = FileType::kSymlink,
+                                            .symlink_target = prefix + name + std::to_string(index - 1)}));
+    }
+  }
+
   uint64_t CountFiles() { return client.Call(GetUsageRequest())->file_count; }
 
   static constexpr size_t kFileCount = 8;
@@ -25,34 +37,38 @@ class RequestBoundsTest : public testing::Test {
   TestClient client{cluster};
 };
 
-TEST_F(RequestBoundsTest, PathWithTooManyComponentsInItsSymlinksIsRefused) {
-  std::string prefix;
-  while (prefix.size() < 4000) prefix += "./";
-  ASSERT_OK(client.MakeFile("0"));
-  for (int index = 1; index <= 3; ++index) {
-    ASSERT_OK(client.Call(MakeNodeRequest{.path = {.path = std::to_string(index)},
-                                          .type = FileType::kSymlink,
-                                          .symlink_target = prefix + std::to_string(index - 1)}));
-  }
-  EXPECT_OK(client.Call(StatRequest{.path = {.path = "2"}, .follow_symlink = true}));
-  EXPECT_ERROR(client.Call(StatRequest{.path = {.path = "3"}, .follow_symlink = true}),
-               ErrorCode::kNameTooLong);
+TEST_F(RequestBoundsTest, PathWithFortyLongSymlinksIsResolved) {
+  MakeSymlinkChain("a", 41);
+  const Result<FileAttributes> attributes =
+      client.Call(StatRequest{.path = {.path = "a40"}, .follow_symlink = true});
+  ASSERT_OK(attributes);
+  EXPECT_EQ(attributes->inode, client.Stat("a0")->inode);
+  EXPECT_ERROR(client.Call(StatRequest{.path = {.path = "a41"}, .follow_symlink = true}),
+               ErrorCode::kSymlinkLoop);
 }
 
-// OTHER56, expected to fail.
-TEST_F(RequestBoundsTest, KnownIssuePathWithFortyLongSymlinksIsRefused) {
-  std::string prefix;
-  while (prefix.size() < 220) prefix += "./";
-  ASSERT_OK(client.MakeFile("0"));
-  for (int index = 1; index <= 40; ++index) {
-    ASSERT_OK(client.Call(MakeNodeRequest{.path = {.path = std::to_string(index)},
-                                          .type = FileType::kSymlink,
-                                          .symlink_target = prefix + std::to_string(index - 1)}));
+TEST_F(RequestBoundsTest, RenameResolvesTwoLongPaths) {
+  MakeSymlinkChain("a", 40);
+  MakeSymlinkChain("b", 7);
+  ASSERT_OK(client.MakeFile("a0/file"));
+  ASSERT_OK(client.Call(RenameRequest{{}, {.path = "a40/file"}, {.path = "b7/file"}}));
+  EXPECT_OK(client.Stat("b0/file"));
+  EXPECT_ERROR(client.Stat("a40/file"), ErrorCode::kNotFound);
+}
+
+TEST_F(RequestBoundsTest, LaterRequestOvertakesTheResolutionOfALongPath) {
+  MakeSymlinkChain("a", 3);
+  cluster.executor.RunFor(1s);
+  std::vector<std::string> answered_paths;
+  for (const std::string path : {"a3", "a0"}) {
+    client.Send(client.Prepare(StatRequest{.path = {.path = path}, .follow_symlink = true}),
+                [&, path](const auto& reply) {
+                  EXPECT_OK(reply);
+                  answered_paths.push_back(path);
+                });
   }
-  EXPECT_OK(client.Call(StatRequest{.path = {.path = "30"}, .follow_symlink = true}));
-  const bool is_resolved =
-      client.Call(StatRequest{.path = {.path = "40"}, .follow_symlink = true}).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_resolved), "is_resolved");
+  cluster.executor.RunFor(1s);
+  EXPECT_EQ(answered_paths, (std::vector<std::string>{"a0", "a3"}));
 }
 
 TEST_F(RequestBoundsTest, PurgeOfLargeAttributesTakesSeveralRequestsAndMissesNoFile) {

@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "metadata/caller_credentials.h"
+#include "metadata/path_checkpoint.h"
 #include "protocol/metadata_context.h"
 #include "scheduler/job_weights.h"
 
@@ -25,6 +26,8 @@ struct ClientRequest {
   uint32_t prefetch_count = 0;
   size_t missing_key_count = 0;  // Of the current prefetch.
   Callback<Message> done;
+  std::vector<PathCheckpoint> path_checkpoints;
+  uint64_t required_batch = 0;  // For the records that the checkpoints depend on.
 };
 
 // Start-time fair queuing: serves the job with the lowest tag, which advances by cost divided by weight. A
