@@ -1,5 +1,6 @@
 #include "cli/client_connection.h"
 
+#include "cli/allocation_failure.h"
 #include "common/units.h"
 
 namespace fairfs {
@@ -11,6 +12,7 @@ constexpr Duration kConnectTimeout = 15s;
 }  // namespace
 
 Result<std::unique_ptr<Client>> ConnectClient(const GlobalOptions& options, uint32_t thread_count) {
+  InstallAllocationFailureHandler();
   Result<std::unique_ptr<Client>> client = Client::Connect({options.config_path, options.job, thread_count});
   if (client) FAIRFS_RETURN_IF_ERROR((*client)->Stat("/", false, {.timeout = kConnectTimeout}));
   return client;

@@ -5,6 +5,7 @@
 #include <iostream>
 #include <map>
 
+#include "cli/allocation_failure.h"
 #include "cli/commands.h"
 #include "common/log_formatter.h"
 #include "common/release.h"
@@ -119,6 +120,8 @@ int RunCommandLine(int argument_count, char** arguments) {
   }
   if (result && (fflush(stdout) != 0 || ferror(stdout) != 0))
     result = MakeSystemError(errno, "cannot write standard output");
+  if (!result && GetAllocationFailure() != nullptr)
+    result = MakeError(result.error().code, "{} ({})", GetAllocationFailure(), result.error().message);
   if (!result) std::cerr << fmt::format("fairfs: {}\n", EscapeText(result.error().message));
   return result ? 0 : 1;
 }

@@ -12,6 +12,7 @@
 #include <map>
 #include <random>
 
+#include "cli/allocation_failure.h"
 #include "client/threaded_client.h"
 #include "common/buffer.h"
 #include "common/parse.h"
@@ -114,6 +115,7 @@ CopySession::CopySession(Client& client, bool keeps_access_times)
       tasks_(ChooseFileThreadCount()),
       next_temporary_id_(uint64_t{std::random_device()()} << 32) {
   interruption_token = options_.cancellation.get();
+  SetAllocationFailureCleanup(interruption_token);
   for (const int signal_number :
        {SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGALRM, SIGUSR1, SIGUSR2, SIGXCPU, SIGXFSZ}) {
     struct sigaction action {};
@@ -129,7 +131,10 @@ CopySession::CopySession(Client& client, bool keeps_access_times)
 }
 
 // The handlers stay: a signal must not change the exit status of a copy that is complete.
-CopySession::~CopySession() { interruption_token = nullptr; }
+CopySession::~CopySession() {
+  interruption_token = nullptr;
+  SetAllocationFailureCleanup(nullptr);
+}
 
 void CopySession::RestoreSignalActions() {
   for (const int signal_number : handled_signals_) std::signal(signal_number, SIG_DFL);
@@ -137,7 +142,7 @@ void CopySession::RestoreSignalActions() {
 
 Result<void> CopySession::CheckInterruption() const {
   if (options_.cancellation->IsCancelled())
-    return MakeError(ErrorCode::kCancelled, "interrupted by a signal");
+    return MakeError(ErrorCode::kCancelled, "interrupted{}", GetAllocationFailure() ? "" : " by a signal");
   return {};
 }
 
@@ -169,6 +174,7 @@ Result<void> CopySession::CopyChunks(File& file, uint64_t size, const std::vecto
   }
   std::atomic<uint64_t> next_number = 0;
   const auto copy_chunks = [&](File& handle) -> Result<void> {
+    FAIRFS_RETURN_IF_ERROR(CheckInterruption());
     const Buffer buffer = Buffer::Allocate(std::min(size, kChunkSize));
     for (uint64_t number = next_number++; number < chunk_count; number = next_number++) {
       const auto& [first_number, first_chunk] = *std::prev(first_chunks.upper_bound(number));
@@ -195,7 +201,7 @@ Result<void> CopySession::CopyChunks(File& file, uint64_t size, const std::vecto
       break;  // The first handle suffices, and stays valid whatever happens to the names of the file.
     handles.push_back(extra_handles.emplace_back(std::move(*handle)).get());
   }
-  ParallelTasks chunk_tasks(kChunkThreadCount);
+  ParallelTasks chunk_tasks(std::min(kChunkThreadCount, ChooseFileThreadCount()));
   const Result<void> copied = chunk_tasks.Run([&] {
     for (uint64_t index = 1; index < std::min<uint64_t>(kChunkThreadCount, chunk_count); ++index) {
       chunk_tasks.Add([&, index] { return copy_chunks(*handles[index % handles.size()]); });

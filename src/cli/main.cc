@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -37,8 +38,24 @@ void ReserveStandardDescriptors() {
   }
 }
 
-// gRPC's initializer opens a descriptor before main.
-[[gnu::used, gnu::section(".preinit_array")]] constexpr auto kPreinitializer = &ReserveStandardDescriptors;
+// With an arena and a cache for each thread, jemalloc can crash when the address space is exhausted
+// (journal/bugs/hang84-address-space-limit.md).
+void ConfigureAllocator() {
+  constexpr rlim_t kLowLimitBytes = rlim_t{4} << 30;
+  for (const auto resource : {RLIMIT_AS, RLIMIT_DATA}) {
+    rlimit limit{};
+    if (getrlimit(resource, &limit) == 0 && limit.rlim_cur < kLowLimitBytes)
+      malloc_conf = "narenas:1,retain:false,tcache:false";
+  }
+}
+
+void Preinitialize() {
+  ReserveStandardDescriptors();
+  ConfigureAllocator();
+}
+
+// gRPC's initializer opens a descriptor before main, and the first allocation reads `malloc_conf`.
+[[gnu::used, gnu::section(".preinit_array")]] constexpr auto kPreinitializer = &Preinitialize;
 
 }  // namespace
 

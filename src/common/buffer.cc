@@ -8,6 +8,7 @@
 #include <bit>
 #include <cstdlib>
 #include <mutex>
+#include <new>
 #include <system_error>
 #include <thread>
 #include <vector>
@@ -25,10 +26,21 @@ constexpr size_t kMaxPooledSize = 0;
 constexpr size_t kMaxPooledSize = 64 * kMiB;
 #endif
 
-char* AllocateAligned(size_t size) {
-  void* memory = std::aligned_alloc(Buffer::kAlignment, AlignUp(size, Buffer::kAlignment));
-  FAIRFS_CHECK(memory != nullptr);
-  return static_cast<char*>(memory);
+// Returns null if no memory is left.
+char* TryAllocateMemory(size_t size) {
+  return static_cast<char*>(size < Buffer::kAlignment
+                                ? std::malloc(size)
+                                : std::aligned_alloc(Buffer::kAlignment, AlignUp(size, Buffer::kAlignment)));
+}
+
+// Calls the program's new-handler after a failure, as operator new does.
+char* AllocateMemory(size_t size) {
+  for (;;) {
+    if (char* memory = TryAllocateMemory(size)) return memory;
+    const std::new_handler handle_failure = std::get_new_handler();
+    FAIRFS_CHECK(handle_failure != nullptr);
+    handle_failure();
+  }
 }
 
 // Keeps released blocks for reuse, because malloc returns large blocks to the kernel, and faulting them in
@@ -85,7 +97,7 @@ class BlockPool {
   char* AllocateBlock(size_t capacity) {
     MemoryReserve* reserve = reserve_;
     char* block = reserve == nullptr ? nullptr : reserve->Allocate(capacity);
-    return block != nullptr ? block : AllocateAligned(capacity);
+    return block != nullptr ? block : AllocateMemory(capacity);
   }
 
   // The first access to a page takes up to 40 us in a virtual machine, which would limit an event loop whose
@@ -101,7 +113,8 @@ class BlockPool {
     try {
       std::thread([this, &shard, size_class, capacity] {
         for (size_t byte_count = 0; byte_count < kPrefaultBytes; byte_count += capacity) {
-          char* block = AllocateAligned(capacity);
+          char* block = TryAllocateMemory(capacity);
+          if (block == nullptr) break;
           for (size_t offset = 0; offset < capacity; offset += Buffer::kAlignment) block[offset] = 0;
           ReturnBlock(shard, size_class, block);
         }
@@ -169,9 +182,7 @@ class BlockPool {
 Buffer Buffer::Allocate(size_t size) {
   if (size == 0) return {};
   if (size >= kAlignment && size <= kMaxPooledSize) return {BlockPool::GetInstance().Allocate(size), size};
-  char* memory = size < kAlignment ? static_cast<char*>(std::malloc(size)) : AllocateAligned(size);
-  FAIRFS_CHECK(memory != nullptr);
-  return {std::shared_ptr<char>(memory, std::free), size};
+  return {std::shared_ptr<char>(AllocateMemory(size), std::free), size};
 }
 
 void Buffer::ReserveMemory(size_t initial_bytes, size_t max_bytes) {

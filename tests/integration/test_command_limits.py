@@ -1,8 +1,10 @@
 """`put` and `get` under resource limits, and with closed standard streams."""
+import signal
 import subprocess
+import sys
 
 import pytest
-from conftest import BINARY
+from conftest import BINARY, REPOSITORY, KnownBugError, check_result
 
 MIB = 1 << 20
 
@@ -21,11 +23,42 @@ def test_copy_of_many_files_fits_an_address_limit(cluster, tmp_path):
     assert [path.read_text() for path in (tmp_path / "copy").iterdir()] == ["data"] * 600
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="HANG84: a failed allocation aborts")
-def test_copy_without_memory_exits_with_an_error(cluster, tmp_path):
-    (source := tmp_path / "source").write_bytes(b"x" * 64 * MIB)
-    cluster.run("put", source, "/large")
-    assert run_with_address_limit(cluster, 300, "get", "/large", tmp_path / "copy") in (0, 1)
+def test_copy_without_memory_exits_with_an_error(cluster, tmp_path, capfd):
+    (source := tmp_path / "source").write_bytes(data := b"x" * 64 * MIB)
+    (output_directory := tmp_path / "output").mkdir()
+    cluster.run("mkdir", "/limited")
+    cluster.run("put", source, "/limited/large")
+    exit_statuses = set()
+    for limit_mib in (180, 220, 260, 300, 1000):
+        for arguments in (["get", "/limited/large", output_directory], ["put", source, "/limited/large"]):
+            exit_status = run_with_address_limit(cluster, limit_mib, *arguments)
+            error_text = capfd.readouterr().err
+            assert exit_status == 0 or (exit_status == 1 and error_text.startswith("fairfs: "))
+            exit_statuses.add(exit_status)
+    assert exit_statuses == {0, 1}
+    assert {path.name: path.read_bytes() == data for path in output_directory.iterdir()} == {"large": True}
+    assert cluster.run("ls", "/limited").stdout.split() == ["large"]
+
+
+@pytest.mark.xfail(raises=KnownBugError, strict=True, reason="HANG84: a failed allocation aborts")
+def test_library_without_memory_raises_an_error(cluster):
+    program = """
+import os, resource, sys
+from harness.build import import_fairfs
+file = import_fairfs().Client(sys.argv[1]).open("/buffered", "w", write_behind_bytes=1 << 30)
+data = bytes(256 << 20)
+limit = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+resource.setrlimit(resource.RLIMIT_AS, (limit, limit))
+try:
+    file.write_at(0, data)
+except (MemoryError, OSError):
+    pass
+os._exit(0)
+"""
+    command = [sys.executable, "-c", program, cluster.config_path]
+    exit_status = subprocess.call(command, cwd=REPOSITORY / "tests", env=cluster.environment, timeout=120)
+    check_result(exit_status, 0, is_known_bug=exit_status == -signal.SIGABRT)
 
 
 @pytest.mark.parametrize("arguments", ["put /dev/stdin /closed <&-", "get /closed - >&-"])
