@@ -1,7 +1,9 @@
 """Chooses the destinations of fsspec's `copy`, `get` and `put`, by the rules of its releases since 2023.
 
-fsspec's own code takes a name with brackets for a pattern, and earlier releases ignore a source's slash.
+fsspec's own code replaces the common prefix of the paths as text. That merges directories, and leads out of
+the destination after `..`.
 """
+import errno
 import os
 import posixpath
 from typing import Any
@@ -11,8 +13,10 @@ from fsspec.implementations import local
 
 from fairfs._patterns import expand_patterns, has_trailing_slash
 
-# Without a slash, `copy` and `get` of earlier releases merge a directory into an existing one.
-COPY_NESTS_DIRECTORIES = hasattr(local, "trailing_sep")
+# Without a slash, `copy` and `get` of earlier releases merge a directory into an existing one. They also keep
+# the paths of a list below their common parent, and give a pattern's only file the destination's name.
+HAS_CURRENT_RULES = hasattr(local, "trailing_sep")
+_DOT_NAMES = ("", ".", "..")
 
 
 def is_single_path(path: Any) -> bool:
@@ -21,6 +25,44 @@ def is_single_path(path: Any) -> bool:
 
 def is_literal(filesystem: AbstractFileSystem, path: Any) -> bool:
     return is_single_path(path) and expand_patterns(filesystem, path) == [filesystem._strip_protocol(path)]
+
+
+def _list_copied_paths(
+    filesystem: AbstractFileSystem, top_path: str, recursive: bool, max_depth: int | None
+) -> list[str]:
+    if not recursive:
+        return [] if filesystem.isdir(top_path) else [top_path]
+
+    def find_paths(depth: int | None) -> set[str]:
+        return {top_path, *filesystem.find(top_path, maxdepth=depth, withdirs=True)}
+
+    if not filesystem.exists(top_path):
+        return []
+    if max_depth is None:
+        return sorted(find_paths(None))
+    # Only the directories above `max_depth` are copied. Nothing else creates the parents of the files.
+    listed_paths = find_paths(max_depth - 1) if max_depth > 1 else {top_path}
+    paths = sorted(find_paths(max_depth))
+    return [path for path in paths if path in listed_paths or not filesystem.isdir(path)]
+
+
+def _choose_top_names(
+    filesystem: AbstractFileSystem, source: Any, is_into_directory: bool, nests_directory: bool
+) -> dict[str, str]:
+    """Map each path that `source` selects to its copy, relative to the destination."""
+    top_paths = expand_patterns(filesystem, source)
+    if is_literal(filesystem, source):
+        is_nested = nests_directory if filesystem.isdir(top_paths[0]) else is_into_directory
+        is_nested &= posixpath.basename(os.fspath(source)) not in _DOT_NAMES
+        return {top_paths[0]: posixpath.basename(top_paths[0]) if is_nested else "."}
+    if HAS_CURRENT_RULES and not is_single_path(source):
+        names = {path: posixpath.basename(path) for path in top_paths}
+        return {path: "." if name in _DOT_NAMES else name for path, name in names.items()}
+    if len(top_paths) == 1 and not (HAS_CURRENT_RULES or is_into_directory or filesystem.isdir(top_paths[0])):
+        return {top_paths[0]: "."}
+    # `relpath` normalizes its arguments, and would lead out of the destination if `root` had not been.
+    root = posixpath.commonpath([posixpath.dirname(posixpath.normpath(path)) for path in top_paths])
+    return {path: posixpath.relpath(path, root) for path in top_paths}
 
 
 def plan_transfer(
@@ -36,24 +78,20 @@ def plan_transfer(
 
     `nests_directory` says whether an existing `destination` without a slash receives a directory by name.
     """
-    top_paths = expand_patterns(source_filesystem, source)
-    is_into_directory = len(top_paths) > 1 or has_trailing_slash(destination)
-    if is_literal(source_filesystem, source) and source_filesystem.isdir(top_paths[0]):
-        is_into_directory |= nests_directory and destination_filesystem.isdir(destination)
-        is_into_directory &= posixpath.basename(os.fspath(source)) not in ("", ".", "..")
-    else:
-        is_into_directory |= destination_filesystem.isdir(destination)
-    # `relpath` normalizes its arguments, and would lead out of `destination` if `root` had not been.
-    roots = [posixpath.normpath(path) for path in top_paths]
-    root = posixpath.commonpath([posixpath.dirname(path) if is_into_directory else path for path in roots])
-    paths = expand_patterns(source_filesystem, source, recursive, max_depth)
-    if not recursive or max_depth is not None:
-        # Only the directories above `max_depth` are copied. Nothing else creates the parents of the files.
-        listed_paths = set(top_paths) if recursive else set()
-        if recursive and max_depth is not None and max_depth > 1:
-            listed_paths.update(expand_patterns(source_filesystem, source, recursive, max_depth - 1))
-        paths = [path for path in paths if path in listed_paths or not source_filesystem.isdir(path)]
+    has_slash = has_trailing_slash(destination)
+    is_into_directory = has_slash or destination_filesystem.isdir(destination)
+    nests_directory = has_slash or (is_into_directory and nests_directory)
     top_copy = destination_filesystem._strip_protocol(destination)
-    names = [posixpath.relpath(path, root) for path in paths]
-    copies = [top_copy if name == "." else posixpath.join(top_copy, name) for name in names]
-    return list(zip(paths, copies))
+    sources: dict[str, str] = {}
+    for top_path, top_name in _choose_top_names(
+        source_filesystem, source, is_into_directory, nests_directory
+    ).items():
+        for path in _list_copied_paths(source_filesystem, top_path, recursive, max_depth):
+            name = posixpath.normpath(posixpath.join(top_name, posixpath.relpath(path, top_path)))
+            copy = top_copy if name == "." else posixpath.join(top_copy, name)
+            other_path = sources.setdefault(copy, path)
+            if posixpath.normpath(other_path) != posixpath.normpath(path):
+                raise OSError(errno.EINVAL, f"both would be copied to {copy}", other_path, None, path)
+    if recursive and not sources:
+        raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), source)
+    return [(sources[copy], copy) for copy in sorted(sources)]

@@ -25,7 +25,7 @@ from fairfs._patterns import (
     list_paths,
     select_directories,
 )
-from fairfs._transfers import COPY_NESTS_DIRECTORIES, is_literal, is_single_path, plan_transfer
+from fairfs._transfers import HAS_CURRENT_RULES, is_single_path, plan_transfer
 from fairfs.client import Client
 from fairfs.file import File
 from fairfs.records import Attributes
@@ -121,7 +121,9 @@ def _transfer_pairs(
     options.pop("maxdepth", None)
     callback.set_size(len(pairs))
     for source, destination in callback.wrap(pairs):
-        transfer_file(source, destination, **options)
+        file_options = dict(options)
+        callback.branch(source, destination, file_options)
+        transfer_file(source, destination, **file_options)
 
 
 class FairfsFileSystem(AbstractFileSystem):
@@ -266,15 +268,12 @@ class FairfsFileSystem(AbstractFileSystem):
     def _plan_copy(
         self, source: Any, filesystem: AbstractFileSystem, destination: Any, recursive: bool, max_depth: Any
     ) -> list[tuple[str, str]] | None:
-        """Return the pairs of a `copy` or `get` to `filesystem`, or None if fsspec's own are right."""
+        """Return the pairs of a `copy` or `get` to `filesystem`, or None if `destination` lists them."""
         if _are_paired(source, destination):
             return _pair_lists(self, source, destination, recursive, max_depth)
-        if not is_single_path(destination) or not is_literal(self, source):
+        if not is_single_path(destination):
             return None
-        if not has_pattern_characters(source) and not has_trailing_slash(destination):
-            return None
-        nests_directory = COPY_NESTS_DIRECTORIES
-        return plan_transfer(self, source, filesystem, destination, recursive, max_depth, nests_directory)
+        return plan_transfer(self, source, filesystem, destination, recursive, max_depth, HAS_CURRENT_RULES)
 
     def copy(
         self, path1: Any, path2: Any, recursive: bool = False, *arguments: Any, **options: Any
@@ -311,13 +310,11 @@ class FairfsFileSystem(AbstractFileSystem):
         self._check_trailing_slashes(rpath)
         local_filesystem = LocalFileSystem()
         options["callback"] = Callback.as_callback(callback)
-        absolute_paths = [local_filesystem._strip_protocol(item) for item in list_paths(lpath)]
-        has_slash = any(map(has_trailing_slash, list_paths(lpath) + list_paths(rpath)))
-        if not (_are_paired(lpath, rpath) or has_slash or has_pattern_characters(absolute_paths)):
-            return super().put(lpath, rpath, recursive=recursive, **options)
         max_depth = options.get("maxdepth")
         if is_single_path(rpath):
             pairs = plan_transfer(local_filesystem, lpath, self, rpath, recursive, max_depth)
+        elif recursive and is_single_path(lpath):
+            pairs = list(zip(expand_patterns(local_filesystem, lpath, True, max_depth), rpath, strict=True))
         else:
             pairs = _pair_lists(local_filesystem, lpath, rpath, recursive, max_depth)
         _transfer_pairs(self.put_file, pairs, options)

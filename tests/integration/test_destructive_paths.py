@@ -1,8 +1,10 @@
 """Trailing slashes and symlinks that must not make the commands or fsspec destroy a file."""
+import errno
 import os
 import shutil
 
 import pytest
+from fsspec.implementations.local import LocalFileSystem
 from mount_support import mount_cluster, run_shell
 from test_python import client, directory, filesystem  # noqa: F401
 
@@ -150,3 +152,40 @@ def test_put_of_stream_keeps_group_and_acl(cluster, mounts, acl_command):
     expected = get_access_rights()
     cluster.run("put", "/dev/stdin", f"/{mounts[0].name}/file", input="new")
     assert (path.read_text(), get_access_rights()) == ("new", expected)
+
+
+def list_files(storage, root):
+    return {os.path.relpath(path, root): storage.cat_file(path) for path in storage.find(root)}
+
+
+@pytest.mark.parametrize("select", [lambda path: f"{path}*", lambda path: [path]], ids=["pattern", "list"])
+@pytest.mark.parametrize("operation", ["copy", "get", "put"])
+def test_selected_directory_keeps_its_name(runs, tmp_path, operation, select):
+    sides = (runs[0], f"{runs[1]}-new"), (LocalFileSystem(auto_mkdir=True), str(tmp_path))
+    (source, source_root), (target, target_root) = sides[operation == "put"], sides[operation == "get"]
+    for name in "a", "b":
+        source.pipe_file(f"{source_root}/runs/{name}/field", name.encode())
+        getattr(runs[0], operation)(select(f"{source_root}/runs/{name}"), f"{target_root}/saved/", True)
+    assert list_files(target, f"{target_root}/saved") == {"a/field": b"a", "b/field": b"b"}
+
+
+@pytest.mark.parametrize("operation", ["copy", "get", "put"])
+def test_copy_of_parent_directory_stays_in_the_destination(runs, tmp_path, operation):
+    sides = (runs[0], f"{runs[1]}-new"), (LocalFileSystem(auto_mkdir=True), str(tmp_path))
+    (source, source_root), (target, target_root) = sides[operation == "put"], sides[operation == "get"]
+    source.pipe({f"{source_root}/run/notes": b"new", f"{source_root}/run/output/field": b"field"})
+    target.pipe({f"{target_root}/archive/notes": b"old", f"{target_root}/archive/saved/kept": b"kept"})
+    getattr(runs[0], operation)(f"{source_root}/run/output/..", f"{target_root}/archive/saved", True)
+    expected = {"notes": b"old", "saved/kept": b"kept", "saved/notes": b"new", "saved/output/field": b"field"}
+    assert list_files(target, f"{target_root}/archive") == expected
+
+
+def test_listed_files_with_one_name_are_both_copied_or_refused(runs):
+    remote, root = runs
+    remote.pipe({f"{root}-new/a/field": b"a", f"{root}-new/b/field": b"b"})
+    try:
+        remote.copy([f"{root}-new/a/field", f"{root}-new/b/field"], f"{root}-saved/")
+    except OSError as error:
+        assert error.errno == errno.EINVAL and not remote.exists(f"{root}-saved")
+    else:
+        assert sorted(list_files(remote, f"{root}-saved").values()) == [b"a", b"b"]
