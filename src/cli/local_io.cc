@@ -11,6 +11,13 @@ namespace {
 
 constexpr int kInterruptionCheckIntervalMs = 100;
 
+// SEEK_DATA also finds no data in a file that has just been truncated, and that may grow again.
+bool EndsWithHole(int descriptor, DataRange range) {
+  const auto last_offset = static_cast<off_t>(range.end - 1);
+  return lseek(descriptor, last_offset, SEEK_HOLE) == last_offset &&
+         lseek(descriptor, static_cast<off_t>(range.begin), SEEK_DATA) < 0 && errno == ENXIO;
+}
+
 }  // namespace
 
 Result<void> CheckSystemCall(int status, std::string_view action, const std::string& path) {
@@ -57,7 +64,11 @@ std::vector<DataRange> ListLocalDataRanges(int descriptor, DataRange range, uint
   std::vector<DataRange> ranges;
   for (uint64_t offset = range.begin; offset < range.end;) {
     const off_t begin = lseek(descriptor, static_cast<off_t>(offset), SEEK_DATA);
-    if ((begin < 0 && errno == ENXIO) || std::cmp_greater_equal(begin, range.end)) break;
+    if (begin < 0 && errno == ENXIO) {
+      if (!EndsWithHole(descriptor, {offset, range.end})) ranges.push_back({offset, range.end});
+      break;
+    }
+    if (std::cmp_greater_equal(begin, range.end)) break;
     const off_t end = begin < 0 ? -1 : lseek(descriptor, begin, SEEK_HOLE);
     if (end < 0) return {range};
     const bool follows_small_hole = !ranges.empty() && begin - offset < min_hole_size;
