@@ -98,3 +98,8 @@ The runs are single and of different lengths, so only large differences count. M
 2. **The map grows.** Uneven weights pair disks differently for each segment and move, so there were 4,719 groups after 22 s and 12,496 after five minutes.
 3. **Migration.** With links as the limit, a checkpoint that is wholly migrated [can get 40%](full-size-cpu.md#what-stands-in-the-way) of the relay. Its chunks take no credit, and placement does not count them.
 4. **Uneven servers.** Even the best seconds reach about half of the relay, whose ranks stay on one pair each. Faster servers get no more than the typical one.
+
+## Question for the next run
+
+The large fetches came from the second session that a reader opens for contents leases, which had a map of its own. With that map shared, large updates referred to the shards, and no request repeated to a leader that is only busy,
+does the leader stay responsive through a long run, and if not, what does it spend its time on?

@@ -24,7 +24,7 @@ struct ClientContext {
         deadlines(executor),
         metadata(executor, transport, options.metadata_addresses, options.timeout, options.saved_session,
                  options.shared_locks),
-        map_cache(executor, transport, metadata),
+        own_map_cache(executor, transport, metadata),
         session(*this),
         leases(
             executor, transport, metadata, map_cache,
@@ -53,7 +53,9 @@ struct ClientContext {
   const ClientCoreOptions options;
   DeadlineMonitor deadlines;
   MetadataClient metadata;
-  ClusterMapCache map_cache;
+  ClusterMapCache own_map_cache;
+  ClusterMapCache& map_cache =
+      options.parent_map_cache != nullptr ? *options.parent_map_cache : own_map_cache;
   Session session;
   LeaseClient leases;
   StorageClient storage;
@@ -63,7 +65,7 @@ struct ClientContext {
   std::map<FileId, std::shared_ptr<SharedFile>> open_files;
   bool has_buffered_writes = false;  // At any time so far.
   // Destroyed first, so that the destruction of a file sends no request.
-  ContentsLeases contents_leases{executor, transport, options};
+  ContentsLeases contents_leases{executor, transport, options, map_cache};
 };
 
 // Returns a callback that passes on only whether a request succeeded.

@@ -18,6 +18,7 @@
 
 namespace fairfs {
 
+class ClusterMapCache;
 class SharedLockTable;
 
 struct ClientCoreOptions {
@@ -34,6 +35,8 @@ struct ClientCoreOptions {
   std::string description;  // For `fairfs client list`.
   // If set, each change also depends on the locks of the other cores that have this table.
   std::shared_ptr<SharedLockTable> shared_locks;
+  // If set, this core only holds leases for the core that has this cache, and fetches no layouts.
+  ClusterMapCache* parent_map_cache = nullptr;
 };
 
 // Returns $FAIRFS_READ_AHEAD, or else a quarter of the available memory.

@@ -14,11 +14,16 @@ constexpr Duration kLeaderPollInterval = 1s;
 constexpr Duration kMinRefreshInterval = 100ms;
 // A client that lacks this many groups asks a storage shard first, and the leader only for the rest.
 constexpr uint64_t kMinBulkGroupCount = 256;
-constexpr Duration kBulkFetchTimeout = 200ms;
+constexpr Duration kBulkFetchWaitTime = 200ms;
+constexpr uint32_t kMaxReferralCount = 3;  // After that many, the leader sends the update itself.
 constexpr uint32_t kMaxFetchFailureCount = 50;
 constexpr uint32_t kMaxGroupCount = 1 << 22;  // Bounds the memory for the groups outside the selection.
 // Both lanes together stay far below the usual limit of 1,024 descriptors.
 constexpr size_t kMaxEagerShardCount = 128;
+
+size_t CountRequestedPages(const GetClusterMapRequest& request) {
+  return request.selection ? request.selection->pages.size() : 0;
+}
 
 // Returns the entry count after applying `changes`, or nothing if they would leave a gap.
 template <typename Entry>
@@ -74,19 +79,61 @@ void ClusterMapCache::FetchCodeSet(uint32_t index) {
   RequireEntries(/*group_count=*/0);
 }
 
-void ClusterMapCache::RequestUpdate(const Address* address, Duration timeout, UpdateCallback done) {
-  GetClusterMapRequest request{map_.version, selection_};
+GetClusterMapRequest ClusterMapCache::BuildRequest() const {
   // The leader encodes the first reply once for all clients.
-  if (selection_ && map_.version == 0) request.selection = MapSelection();
-  const size_t page_count = request.selection ? request.selection->pages.size() : 0;
-  auto apply = [this, page_count, done = std::move(done)](const Result<ClusterMapUpdate>& update) mutable {
-    // Otherwise the version would pass the changes of a page that has arrived since the request.
-    const bool is_covering = page_count >= CountKnownPages();
-    if (update && is_covering) ApplyUpdate(*update, page_count);
-    done(update ? Result<void>() : ForwardError(update), is_covering);
+  return {map_.version, selection_ && map_.version == 0 ? MapSelection() : selection_};
+}
+
+bool ClusterMapCache::HandleUpdate(size_t page_count, const Result<ClusterMapUpdate>& update) {
+  // Otherwise the version would pass the changes of a page that has arrived since the request.
+  const bool is_covering = page_count >= CountKnownPages();
+  if (update && is_covering) ApplyUpdate(*update, page_count);
+  return is_covering;
+}
+
+void ClusterMapCache::AskShard(const Address& address, Duration wait_time, Task done) {
+  const auto finish = [done = std::make_shared<Task>(std::move(done))] {
+    if (*done) std::exchange(*done, nullptr)();
   };
-  if (address == nullptr) return metadata_.SendOnce(request, timeout, std::move(apply));
-  SendRequest(transport_, *address, request, timeout, std::move(apply));
+  const TimerId timer = executor_.ScheduleAfter(wait_time, finish);
+  const GetClusterMapRequest request = BuildRequest();
+  silent_shards_.insert(address);
+  SendRequest(transport_, address, request, kPollTimeout,
+              [this, address, page_count = CountRequestedPages(request), timer,
+               finish](const Result<ClusterMapUpdate>& update) {
+                executor_.CancelTimer(timer);
+                if (update) silent_shards_.erase(address);
+                HandleUpdate(page_count, update);
+                finish();
+              });
+}
+
+void ClusterMapCache::AskLeader(UpdateCallback done) {
+  leader_waiters_.push_back(std::move(done));
+  if (!std::exchange(is_asking_leader_, true))
+    SendLeaderRequest(std::exchange(leader_waiters_, {}), /*referral_count=*/0);
+}
+
+void ClusterMapCache::SendLeaderRequest(std::vector<UpdateCallback> waiters, uint32_t referral_count) {
+  GetClusterMapRequest request = BuildRequest();
+  request.accepts_referral = referral_count < kMaxReferralCount;
+  auto handle_reply = [this, page_count = CountRequestedPages(request), waiters = std::move(waiters),
+                       referral_count](const Result<ClusterMapUpdate>& update) mutable {
+    if (update && update->version == 0 && !update->disks.empty() && referral_count < kMaxReferralCount) {
+      if (silent_shards_.contains(update->disks.front().address))
+        return SendLeaderRequest(std::move(waiters), referral_count + 1);
+      return AskShard(update->disks.front().address, kBulkFetchWaitTime * (referral_count + 1),
+                      [this, waiters = std::move(waiters), referral_count]() mutable {
+                        SendLeaderRequest(std::move(waiters), referral_count + 1);
+                      });
+    }
+    const bool is_covering = HandleUpdate(page_count, update);
+    for (UpdateCallback& waiter : waiters)
+      waiter(update ? Result<void>() : ForwardError(update), is_covering);
+    is_asking_leader_ = !leader_waiters_.empty();
+    if (is_asking_leader_) SendLeaderRequest(std::exchange(leader_waiters_, {}), /*referral_count=*/0);
+  };
+  metadata_.SendOnce(request, kPollTimeout, std::move(handle_reply));
 }
 
 void ClusterMapCache::ApplyUpdate(const ClusterMapUpdate& update, size_t page_count) {
@@ -99,7 +146,7 @@ void ClusterMapCache::ApplyUpdate(const ClusterMapUpdate& update, size_t page_co
     map_.groups.resize(std::max<size_t>(map_.groups.size(), group.id.value + 1));
   map_.ApplyEntries(update);
   if (selection_) selection_->known_page_count = page_count;
-  on_change_();
+  for (Task& handler : change_handlers_) handler();
 }
 
 void ClusterMapCache::Poll(GroupId group, Duration min_interval) {
@@ -110,7 +157,7 @@ void ClusterMapCache::Poll(GroupId group, Duration min_interval) {
   for (const GroupMember& member : info->members) {
     const Address& address = map_.disks[member.disk.value].address;
     if (!polled_members_.insert(address).second) continue;
-    RequestUpdate(&address, kPollTimeout, [this, address](const Result<void>&, bool) {
+    AskShard(address, kPollTimeout, [this, address] {
       polled_members_.erase(address);
       PollLeader(kLeaderPollInterval);
     });
@@ -119,17 +166,16 @@ void ClusterMapCache::Poll(GroupId group, Duration min_interval) {
 
 void ClusterMapCache::PollShard(const Address& address) {
   if (std::exchange(is_polling_shard_, true)) return;
-  RequestUpdate(&address, kPollTimeout, [this](const Result<void>&, bool) { is_polling_shard_ = false; });
+  AskShard(address, kPollTimeout, [this] { is_polling_shard_ = false; });
 }
 
 void ClusterMapCache::PollLeader(Duration min_interval) {
   if (is_polling_ || executor_.GetTime() - poll_time_ < min_interval) return;
   is_polling_ = true;
   poll_time_ = executor_.GetTime();
-  RequestUpdate(nullptr, kPollTimeout,
-                [this, had_no_map = map_.version == 0](const Result<void>& result, bool) {
-                  HandleFetchReply(had_no_map && result && map_.version != 0);
-                });
+  AskLeader([this, had_no_map = map_.version == 0](const Result<void>& result, bool) {
+    HandleFetchReply(had_no_map && result && map_.version != 0);
+  });
 }
 
 void ClusterMapCache::FetchGroups(std::span<const GroupId> groups) {
@@ -157,8 +203,7 @@ void ClusterMapCache::StartFetch() {
   const DiskInfo& disk = map_.disks[executor_.GenerateRandom() % map_.disks.size()];
   if (!disk.IsPlaceable() || disk.is_slow) return PollLeader(0s);
   is_polling_ = true;
-  RequestUpdate(&disk.address, kBulkFetchTimeout,
-                [this](const Result<void>&, bool) { HandleFetchReply(/*is_first_map=*/false); });
+  AskShard(disk.address, kBulkFetchWaitTime, [this] { HandleFetchReply(/*is_first_map=*/false); });
 }
 
 void ClusterMapCache::HandleFetchReply(bool is_first_map) {
@@ -184,21 +229,20 @@ void ClusterMapCache::Refresh(Callback<void> done) {
 
 void ClusterMapCache::SendRefreshRequest() {
   if (refresh_waiters_.empty() || std::exchange(is_refreshing_, true)) return;
-  RequestUpdate(nullptr, kPollTimeout,
-                [this, waiters = std::exchange(refresh_waiters_, {})](const Result<void>& result,
-                                                                      bool is_covering) mutable {
-                  for (Callback<void>& waiter : waiters)
-                    is_covering ? waiter(result) : refresh_waiters_.push_back(std::move(waiter));
-                  executor_.ScheduleAfter(kMinRefreshInterval, [this] {
-                    is_refreshing_ = false;
-                    SendRefreshRequest();
-                  });
-                });
+  AskLeader([this, waiters = std::exchange(refresh_waiters_, {})](const Result<void>& result,
+                                                                  bool is_covering) mutable {
+    for (Callback<void>& waiter : waiters)
+      is_covering ? waiter(result) : refresh_waiters_.push_back(std::move(waiter));
+    executor_.ScheduleAfter(kMinRefreshInterval, [this] {
+      is_refreshing_ = false;
+      SendRefreshRequest();
+    });
+  });
 }
 
 void ClusterMapCache::ConnectToShards(Lane lane) {
   if (std::exchange(is_lane_connected_[static_cast<size_t>(lane)], true)) return;
-  RequestUpdate(nullptr, kPollTimeout, [this, lane](const Result<void>&, bool) {
+  AskLeader([this, lane](const Result<void>&, bool) {
     std::set<Address> addresses;
     for (const DiskInfo& disk : map_.disks) {
       if (disk.IsPlaceable()) addresses.insert(disk.address);

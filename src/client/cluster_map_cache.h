@@ -18,7 +18,7 @@ class ClusterMapCache {
 
   // Every member of a group is in `disks`.
   const ClusterMap& map() const { return map_; }
-  void SetChangeHandler(Task on_change) { on_change_ = std::move(on_change); }
+  void AddChangeHandler(Task on_change) { change_handlers_.push_back(std::move(on_change)); }
 
   // Asks a member of `group` for the changes, unless one was asked within `min_interval`. Every client with a
   // slow request does this, so the leader is asked only afterwards and once a second, in case no member
@@ -45,8 +45,14 @@ class ClusterMapCache {
   void SelectPage(uint32_t page);
   size_t CountPages() const { return selection_ ? selection_->pages.size() : 0; }
   size_t CountKnownPages() const { return selection_ ? selection_->known_page_count : 0; }
-  // Asks the storage shard at `address`, or the leader if that is null.
-  void RequestUpdate(const Address* address, Duration timeout, UpdateCallback done);
+  GetClusterMapRequest BuildRequest() const;
+  // Applies `update` and returns true if its request, which had `page_count` pages, covers all known ones.
+  bool HandleUpdate(size_t page_count, const Result<ClusterMapUpdate>& update);
+  // Runs `done` after the reply or after `wait_time`. A later reply is still applied.
+  void AskShard(const Address& address, Duration wait_time, Task done);
+  // Keeps one request in flight. `done` gets the outcome of one that follows this call.
+  void AskLeader(UpdateCallback done);
+  void SendLeaderRequest(std::vector<UpdateCallback> waiters, uint32_t referral_count);
   void ApplyUpdate(const ClusterMapUpdate& update, size_t page_count);
   void PollLeader(Duration min_interval);
   // Polls until the map has `group_count` groups and all selected pages.
@@ -62,7 +68,10 @@ class ClusterMapCache {
   std::optional<MapSelection> selection_ = MapSelection();
   absl::flat_hash_set<uint32_t> selected_pages_;
   absl::flat_hash_set<Address> polled_members_;  // Those that have not answered yet.
-  Task on_change_;
+  absl::flat_hash_set<Address> silent_shards_;   // Those without a reply since their last request.
+  std::vector<Task> change_handlers_;
+  std::vector<UpdateCallback> leader_waiters_;  // For the next request.
+  bool is_asking_leader_ = false;
   std::array<bool, 2> is_lane_connected_{};
   std::vector<Callback<void>> refresh_waiters_;  // For the next request.
   bool is_refreshing_ = false;

@@ -3,6 +3,7 @@
 #include "common/test_support.h"
 #include "fakes/manual_executor.h"
 #include "fakes/memory_transport.h"
+#include "metadata/map_update_cache.h"
 #include "protocol/cluster_messages.h"
 
 namespace fairfs {
@@ -16,7 +17,8 @@ class ClusterMapCacheTest : public testing::Test {
         : transport(test.network_.CreateTransport(test.executor_, host)) {
       dispatcher.Register<GetClusterMapRequest>(
           [this](const Peer&, const GetClusterMapRequest& request, Callback<ClusterMapUpdate> done) {
-            ClusterMapUpdate update = request.GetChanges(map);
+            auto update = Decode<ClusterMapUpdate>(updates.EncodeReply(request)).value();
+            ++request_count;
             sent_group_count += update.groups.size();
             done(std::move(update));
           });
@@ -24,13 +26,14 @@ class ClusterMapCacheTest : public testing::Test {
     }
 
     ClusterMap map;
+    MapUpdateCache updates{map};
+    size_t request_count = 0;
     size_t sent_group_count = 0;
     Dispatcher dispatcher;
     std::unique_ptr<Transport> transport;
   };
 
   ClusterMapCacheTest() {
-    cache_.SetChangeHandler([] {});
     for (const uint32_t index : {0, 1})
       leader_.map.CommitChanges({.disks = {{.id = DiskId{index}, .address = "storage:1", .is_up = true}}});
     AddGroups(1);
@@ -103,6 +106,39 @@ TEST_F(ClusterMapCacheTest, LargeMapArrivesOnlyAsFarAsItIsNeeded) {
   EXPECT_EQ(shard_.sent_group_count, kAlwaysSelectedGroupCount - 1 + kGroupsPerPage);
 }
 
+class ChangedMapTest : public ClusterMapCacheTest {
+ protected:
+  // The client has 20,000 groups, which have all changed since.
+  ChangedMapTest() {
+    AddGroups(20'000);
+    shard_.map = leader_.map;
+    for (const GroupInfo& group : leader_.map.groups) cache_.FetchGroup(group.id);
+    executor_.RunFor(5s);
+    leader_.map.CommitChanges({.groups = leader_.map.groups});
+    shard_.map = leader_.map;
+    leader_.sent_group_count = leader_.request_count = 0;
+  }
+
+  Result<void> Refresh() {
+    return WaitForResult<void>(
+        executor_, [&](auto done) { cache_.Refresh(std::move(done)); }, 2s);
+  }
+};
+
+TEST_F(ChangedMapTest, RefreshGetsALargeUpdateFromAShard) {
+  AddGroups(3);
+  ASSERT_OK(Refresh());
+  EXPECT_EQ(cache_.map().version, leader_.map.version);
+  EXPECT_LE(leader_.sent_group_count, 3);
+}
+
+TEST_F(ChangedMapTest, LeaderSendsALargeUpdateIfTheShardsAreSilent) {
+  DropMessagesToShard();
+  ASSERT_OK(Refresh());
+  EXPECT_EQ(cache_.map().version, leader_.map.version);
+  EXPECT_EQ(leader_.request_count, 4);
+}
+
 TEST_F(ClusterMapCacheTest, EachKnownEntryIsCurrentForTheVersionDespiteReorderedReplies) {
   AddGroups(3000);
   CodeTableUpdate table = CodeTableUpdate::CopyHeader({.code = {.data_count = 1, .parity_count = 1}});
@@ -114,7 +150,7 @@ TEST_F(ClusterMapCacheTest, EachKnownEntryIsCurrentForTheVersionDespiteReordered
   };
   network_.SetDeliveryPolicy([&](const Envelope&) { return Delivery{.delay = draw_below(30) * 1ms}; });
   std::map<uint64_t, GroupId> changed_groups;  // By version.
-  cache_.SetChangeHandler([&] {
+  cache_.AddChangeHandler([&] {
     for (const auto& [version, id] : changed_groups) {
       const GroupInfo* group = cache_.map().FindGroup(id);
       ASSERT_TRUE(group == nullptr || version > cache_.map().version || group->modified_version >= version);

@@ -16,9 +16,11 @@ ContentsLeases::Lease::~Lease() {
   owner_.CloseFile(*file_);
 }
 
-ContentsLeases::ContentsLeases(Executor& executor, Transport& transport, ClientCoreOptions options)
+ContentsLeases::ContentsLeases(Executor& executor, Transport& transport, ClientCoreOptions options,
+                               ClusterMapCache& map_cache)
     : executor_(executor), transport_(transport), options_(std::move(options)) {
   options_.saved_session.reset();  // `core_` has a session of its own.
+  options_.parent_map_cache = &map_cache;
 }
 
 void ContentsLeases::Acquire(const RequestContext& caller, FileId file, Task on_end,

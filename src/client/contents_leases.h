@@ -34,7 +34,8 @@ class ContentsLeases final : private LeaseCache {
     Task on_end_;  // Null once the lease has ended.
   };
 
-  ContentsLeases(Executor& executor, Transport& transport, ClientCoreOptions options);
+  ContentsLeases(Executor& executor, Transport& transport, ClientCoreOptions options,
+                 ClusterMapCache& map_cache);
 
   // Fails if the file is open for writing, or already has a lease or a request here. `on_end` runs before a
   // change of the file is acknowledged, unless the lease has been destroyed.

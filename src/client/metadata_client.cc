@@ -1,12 +1,15 @@
 #include "client/metadata_client.h"
 
 #include "common/backoff.h"
+#include "protocol/cluster_messages.h"
 
 namespace fairfs {
 namespace {
 
-// Detects a silent leader. A slow one merely receives the request again.
-constexpr Duration kAttemptTimeout = 1500ms;
+// A leader that answers nothing for this long is left. A busy one does not get a request again, which would
+// add to its load.
+constexpr Duration kSilenceTimeout = 1500ms;
+constexpr Duration kProbeTimeout = 1s;
 
 }  // namespace
 
@@ -45,7 +48,41 @@ void MetadataClient::SendAttempt(uint64_t call_id) {
     return executor_.Post(
         [this, call_id, error = std::move(prepared.error())] { HandleFailure(call_id, error); });
   call.is_in_flight = true;
-  call.Send(*this, call_id, kAttemptTimeout);
+  call.send_time = now;
+  // A short timeout withdraws an attempt that has no connection yet, so it is known to have had no effect.
+  call.has_long_timeout = is_leader_answering_;
+  call.Send(*this, call_id, call.has_long_timeout ? kLateReplyTimeout : kSilenceTimeout);
+}
+
+bool MetadataClient::IsCurrentAttempt(uint64_t call_id, uint32_t failure_count) const {
+  const auto entry = calls_.find(call_id);
+  return entry != calls_.end() && entry->second->failure_count == failure_count;
+}
+
+void MetadataClient::RecordOutcome(const Error* error) {
+  if (error == nullptr) reply_time_ = executor_.GetTime();
+  is_leader_answering_ =
+      error == nullptr || (error->code != ErrorCode::kNotLeader && error->code != ErrorCode::kUnavailable &&
+                           error->code != ErrorCode::kOutcomeUnknown);
+}
+
+void MetadataClient::ProbeLeader() {
+  is_probing_ = true;
+  // Only a leader with a lease answers this, and it does so ahead of its queue.
+  leader_.Send(GetClusterMapRequest{UINT64_MAX}, kProbeTimeout,
+               [this, start_time = executor_.GetTime()](const Result<ClusterMapUpdate>& reply) {
+                 is_probing_ = false;
+                 probe_time_ = executor_.GetTime();
+                 is_leader_answering_ = reply || reply_time_ > start_time;
+                 if (is_leader_answering_) return;
+                 for (const auto& [call_id, call] : calls_) {
+                   if (call->is_in_flight && call->has_long_timeout && call->send_time <= start_time)
+                     HandleFailure(
+                         call_id,
+                         {ErrorCode::kOutcomeUnknown,
+                          reply.error().code == ErrorCode::kNotLeader ? "no leader" : reply.error().message});
+                 }
+               });
 }
 
 void MetadataClient::HandleFailure(uint64_t call_id, Error error) {
@@ -80,6 +117,11 @@ void MetadataClient::CheckDeadlines() {
   std::vector<uint64_t> expired_ids;
   for (const auto& [call_id, call] : calls_) {
     if (call->HasExpired(now)) expired_ids.push_back(call_id);
+    if (call->is_in_flight && !is_probing_ &&
+        now - std::max({call->send_time, reply_time_, probe_time_}) >=
+            kSilenceTimeout - kProbeTimeout - kDeadlineCheckInterval) {
+      ProbeLeader();
+    }
   }
   for (const uint64_t call_id : expired_ids) {
     const std::unique_ptr<PendingCall> call = RemoveCall(call_id);

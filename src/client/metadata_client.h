@@ -84,7 +84,7 @@ class MetadataClient {
   void SendOnce(const Request& request, Duration timeout, Callback<typename Request::Reply> done) {
     leader_.Send(request, timeout,
                  [this, done = std::move(done)](Result<typename Request::Reply> reply) mutable {
-                   if (reply) reply_time_ = executor_.GetTime();
+                   RecordOutcome(reply ? nullptr : &reply.error());
                    done(std::move(reply));
                  });
   }
@@ -106,7 +106,9 @@ class MetadataClient {
     UserLocks* user_locks = nullptr;  // Null unless the request relies on them.
     uint64_t lock_loss_count = 0;
     TimePoint start_time;  // Of the first attempt that may have taken effect.
+    TimePoint send_time;   // Of the last attempt.
     bool is_idempotent = false;
+    bool has_long_timeout = false;  // The last attempt lasts for as long as the leader answers probes.
     uint32_t failure_count = 0;
     bool is_in_flight = false;
     bool may_have_taken_effect = false;
@@ -121,15 +123,17 @@ class MetadataClient {
       request.context.loss_map_version = client.loss_map_version_;
       if constexpr (std::is_same_v<Request, OpenRequest>)
         request.accepts_unlogged_handle &= !may_have_taken_effect;
-      client.leader_.Send(request, timeout, [&client, call_id](Result<typename Request::Reply> reply) {
-        if (!reply) return client.HandleFailure(call_id, std::move(reply.error()));
-        client.reply_time_ = client.executor_.GetTime();
-        if (const auto call = client.RemoveCall(call_id)) {
-          auto& typed_call = static_cast<TypedCall&>(*call);
-          client.last_credentials_ = std::move(typed_call.request.context.credentials);
-          typed_call.done(std::move(reply));
-        }
-      });
+      client.leader_.Send(request, timeout,
+                          [&client, call_id, attempt = failure_count](Result<typename Request::Reply> reply) {
+                            client.RecordOutcome(reply ? nullptr : &reply.error());
+                            if (!client.IsCurrentAttempt(call_id, attempt)) return;
+                            if (!reply) return client.HandleFailure(call_id, std::move(reply.error()));
+                            if (const auto call = client.RemoveCall(call_id)) {
+                              auto& typed_call = static_cast<TypedCall&>(*call);
+                              client.last_credentials_ = std::move(typed_call.request.context.credentials);
+                              typed_call.done(std::move(reply));
+                            }
+                          });
     }
     void Fail(Error error) override {
       // The leader sends only codes that every client of this wire format knows.
@@ -147,7 +151,12 @@ class MetadataClient {
 
   void StartCall(std::unique_ptr<PendingCall> call);
   void SendAttempt(uint64_t call_id);
+  bool IsCurrentAttempt(uint64_t call_id, uint32_t failure_count) const;
+  // `error` is null after a reply.
+  void RecordOutcome(const Error* error);
   void HandleFailure(uint64_t call_id, Error error);
+  // Tells a busy leader from a silent one, and repeats the earlier attempts if it is silent.
+  void ProbeLeader();
   // Returns null if the call has already completed.
   std::unique_ptr<PendingCall> RemoveCall(uint64_t call_id);
   void ScheduleDeadlineCheck();
@@ -166,6 +175,9 @@ class MetadataClient {
   uint64_t last_call_id_ = 0;
   absl::btree_map<uint64_t, std::unique_ptr<PendingCall>> calls_;
   bool is_check_scheduled_ = false;
+  bool is_leader_answering_ = false;
+  bool is_probing_ = false;
+  TimePoint probe_time_;  // When the last probe ended.
 };
 
 }  // namespace fairfs

@@ -752,6 +752,7 @@ std::shared_ptr<FileHandle> CreateFileHandle(ClientContext& context, const OpenR
   auto open_file = std::make_shared<OpenFile>(HandleAccess{file, handle}, request, reply,
                                               has_contents_lease ? reply.lease.number : 0, write_behind_bytes,
                                               std::move(buffer_grant));
+  if (context.options.parent_map_cache != nullptr) return open_file;
 
   // Caching the remaining layouts now lets the handle work through an outage of the metadata servers.
   const uint64_t size = reply.file.attributes.size;

@@ -66,7 +66,7 @@ StorageClient::StorageClient(Executor& executor, Transport& transport, ClusterMa
       map_cache_(map_cache),
       leases_(leases),
       client_id_(client_id) {
-  map_cache_.SetChangeHandler([this] { HandleMapChange(); });
+  map_cache_.AddChangeHandler([this] { HandleMapChange(); });
 }
 
 uint64_t StorageClient::Submit(StorageRequest request, StorageCallback done) {

@@ -18,8 +18,8 @@ constexpr size_t kMaxPrefetchingRequestCount = 1024;
 constexpr uint32_t kMaxPrefetchesPerRequest = 12;
 constexpr size_t kMaxBlockedRequestCount = 65536;
 constexpr Duration kMaxBlockedTime = 2s;
-// A client repeats a request after 1.5 s. If the leader executed the abandoned attempts, a queue of that
-// length would never shrink, and no reply would be in time.
+// Senders abandon their attempts after some seconds. If the leader executed those, a queue of that length
+// would never shrink, and no reply would be in time.
 constexpr Duration kMaxQueueTime = 1s;
 constexpr size_t kMaxIdRangeCount = 340;  // Linux's limit for a user namespace.
 constexpr size_t kMaxFindDeletedFileCount = 16384;
@@ -202,6 +202,17 @@ void Leader::HandleClientRequest(const Peer& peer, Message message, Callback<Mes
   ScheduleExecution();
 }
 
+void Leader::QueueServerRequest(size_t access_count, Callback<void> task) {
+  queue_.PushBack(std::make_unique<ClientRequest>(ClientRequest{
+      .context = {.job = "(storage servers)"},
+      .job = MakeJobId(""),  // No job has an empty name.
+      .arrival_time = executor_.GetTime(),
+      .done = [task = std::move(task)](
+                  const Result<Message>& turn) mutable { task(turn ? Result<void>() : ForwardError(turn)); },
+      .server_access_count = access_count}));
+  ScheduleExecution();
+}
+
 Result<void> Leader::Admit(ClientRequest& request) {
   std::string_view body = request.message.body;
   if (body.size() > kMaxRequestSize) {
@@ -256,8 +267,14 @@ void Leader::ExecuteRequests() {
       return;
     }
     if (!std::exchange(request->has_left_queue, true) && now - request->arrival_time > kMaxQueueTime) {
-      request->done(MakeError(ErrorCode::kUnavailable, "job {} has more metadata requests than its share",
-                              request->context.job));
+      // After kUnavailable, the client would look for another leader and then send through a follower.
+      request->done(MakeError(ErrorCode::kDeadlineExceeded,
+                              "job {} has more metadata requests than its share", request->context.job));
+      continue;
+    }
+    if (request->server_access_count) {
+      queue_.Charge(request->job, *request->server_access_count, /*logged_bytes=*/0);
+      request->done(Message());
       continue;
     }
     state_.SetDeferring(request->context.is_background);

@@ -34,6 +34,9 @@ class Leader {
   // Returns whether requests of `type` begin with a RequestContext.
   static bool IsClientRequest(MessageType type);
   void HandleClientRequest(const Peer& peer, Message message, Callback<Message> done);
+  // Runs `task` in the turn of the servers' own job, which is charged `access_count` records. If the request
+  // waits too long or the term ends, `task` gets an error and must not use this object.
+  void QueueServerRequest(size_t access_count, Callback<void> task);
 
   // These answer from committed state in memory, without queuing.
   HeartbeatReply HandleHeartbeat(const HeartbeatRequest& request);
@@ -47,6 +50,9 @@ class Leader {
   void FindDeletedFiles(const FindDeletedFilesRequest& request, Callback<FindDeletedFilesReply> done);
 
   MigrationTable& migrations() { return migrations_; }
+  void DescribeObjects(const DescribeObjectsRequest& request, Callback<DescribeObjectsReply> done) {
+    done(migrations_.DescribeObjects(request));
+  }
   void GetBaseLiveness(const GetBaseLivenessRequest& request, Callback<GetBaseLivenessReply> done) {
     ServeBaseLiveness(state_, cluster_, request, std::move(done));
   }

@@ -7,6 +7,9 @@ namespace {
 
 constexpr size_t kMaxByteCount = 40 * kMiB;
 constexpr size_t kMaxPageCount = 64;
+// The leader's link carries this much to thousands of new clients within seconds.
+constexpr size_t kMaxDirectReplySize = 64 * kKiB;
+constexpr size_t kMaxDirectPageCount = 8;  // Of those that a client lacks.
 
 }  // namespace
 
@@ -25,6 +28,28 @@ const std::string& MapUpdateCache::EncodeChangesSince(uint64_t known_version,
       selection ? SelectChanges(map_, known_version, *selection) : map_.GetChangesSince(known_version));
   byte_count_ += encoding.size();
   return encoding;
+}
+
+const std::string& MapUpdateCache::EncodeReply(const GetClusterMapRequest& request) {
+  const std::optional<MapSelection>& selection = request.selection;
+  const bool lacks_many_pages =
+      selection && selection->pages.size() > selection->known_page_count + kMaxDirectPageCount;
+  if (!request.accepts_referral || !lacks_many_pages) {
+    const std::string& encoding = EncodeChangesSince(request.known_version, selection);
+    if (!request.accepts_referral || encoding.size() <= kMaxDirectReplySize) return encoding;
+  }
+  const DiskInfo* disk = ChooseReferredDisk();
+  if (disk == nullptr) return EncodeChangesSince(request.known_version, selection);
+  return uncached_encoding_ = Encode(ClusterMapUpdate{.disks = {*disk}});
+}
+
+const DiskInfo* MapUpdateCache::ChooseReferredDisk() {
+  const uint64_t start = MixBits(++referral_count_) >> 1;
+  for (size_t index = 0; index < map_.disks.size(); ++index) {
+    const DiskInfo& disk = map_.disks[(start + index) % map_.disks.size()];
+    if (disk.IsPlaceable() && !disk.is_slow) return &disk;
+  }
+  return nullptr;
 }
 
 const MapPage& MapUpdateCache::GetPage(uint64_t known_version, MapCursor cursor) {

@@ -71,8 +71,7 @@ Result<Message> MetadataService::ServeClusterMap(const Message& message) {
   // A client never returns to a lower version, but the restore may still be abandoned.
   if (leader_->IsAwaitingAttachment())
     return MakeError(ErrorCode::kUnavailable, "the restored cluster awaits `fairfs metadata attach`");
-  return Message{message.type,
-                 leader_->map_updates().EncodeChangesSince(request->known_version, request->selection)};
+  return Message{message.type, leader_->map_updates().EncodeReply(*request)};
 }
 
 Result<HeartbeatReply> MetadataService::HandleHeartbeat(const HeartbeatRequest& request) {
@@ -129,6 +128,22 @@ tl::unexpected<Error> MetadataService::MakeNotLeaderError() const {
   return tl::unexpected(Error{ErrorCode::kNotLeader, replica_.GetLeaderHint()});
 }
 
+template <typename Request>
+void MetadataService::RegisterQueuedHandler(void (Leader::*serve)(const Request&,
+                                                                  Callback<typename Request::Reply>),
+                                            size_t (*count_accesses)(const Request&)) {
+  dispatcher_.Register<Request>(
+      [=, this](const Peer&, Request request, Callback<typename Request::Reply> done) {
+        if (!leader_) return done(MakeNotLeaderError());
+        const size_t access_count = count_accesses(request);
+        leader_->QueueServerRequest(access_count, [leader = &*leader_, serve, request = std::move(request),
+                                                   done = std::move(done)](Result<void> turn) mutable {
+          if (!turn) return done(ForwardError(turn));
+          (leader->*serve)(request, std::move(done));
+        });
+      });
+}
+
 void MetadataService::RegisterHandlers() {
   relay_.RegisterHandlers(dispatcher_);
   reporter_.RegisterHandlers(dispatcher_);
@@ -160,25 +175,14 @@ void MetadataService::RegisterHandlers() {
         request.is_relayed = false;
         SendRequest(transport_, disk->address, request, kRelayTimeout, std::move(done));
       });
-  dispatcher_.Register<FindDeletedFilesRequest>(
-      [this](const Peer&, const FindDeletedFilesRequest& request, Callback<FindDeletedFilesReply> done) {
-        if (!leader_) return done(MakeNotLeaderError());
-        leader_->FindDeletedFiles(request, std::move(done));
-      });
-  dispatcher_.Register<DescribeObjectsRequest>(
-      [this](const Peer&, const DescribeObjectsRequest& request, Callback<DescribeObjectsReply> done) {
-        done(leader_ ? leader_->migrations().DescribeObjects(request) : MakeNotLeaderError());
-      });
-  dispatcher_.Register<ListBasesRequest>(
-      [this](const Peer&, const ListBasesRequest& request, Callback<ListBasesReply> done) {
-        if (!leader_) return done(MakeNotLeaderError());
-        leader_->ListBases(request, std::move(done));
-      });
-  dispatcher_.Register<GetBaseLivenessRequest>(
-      [this](const Peer&, const GetBaseLivenessRequest& request, Callback<GetBaseLivenessReply> done) {
-        if (!leader_) return done(MakeNotLeaderError());
-        leader_->GetBaseLiveness(request, std::move(done));
-      });
+  RegisterQueuedHandler<FindDeletedFilesRequest>(&Leader::FindDeletedFiles, [](const auto& request) {
+    return request.files.size() + request.restored_objects.size();
+  });
+  RegisterQueuedHandler<DescribeObjectsRequest>(&Leader::DescribeObjects,
+                                                [](const auto& request) { return request.objects.size(); });
+  RegisterQueuedHandler<ListBasesRequest>(&Leader::ListBases, [](const auto&) { return kMaxBaseQueryCount; });
+  RegisterQueuedHandler<GetBaseLivenessRequest>(&Leader::GetBaseLiveness,
+                                                [](const auto& request) { return request.bases.size(); });
   dispatcher_.Register<GetReplicaStatusRequest>([this](const Peer&, const GetReplicaStatusRequest&,
                                                        Callback<ReplicaStatus> done) { done(GetStatus()); });
   dispatcher_.Register<ExportStoreRequest>(

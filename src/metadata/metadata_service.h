@@ -36,6 +36,10 @@ class MetadataService final : private LogReplica::Observer {
   void HandleFailure(const Error& error) override;
 
   void RegisterHandlers();
+  // For storage servers' requests that read records, and so could starve the clients' requests.
+  template <typename Request>
+  void RegisterQueuedHandler(void (Leader::*serve)(const Request&, Callback<typename Request::Reply>),
+                             size_t (*count_accesses)(const Request&));
   Result<Message> ServeClusterMap(const Message& message);
   Result<HeartbeatReply> HandleHeartbeat(const HeartbeatRequest& request);
   void HandleRequest(const Peer& peer, Message message, Callback<Message> done);

@@ -112,7 +112,7 @@ Result<EmptyReply> MigrationTable::Execute(Operation& operation, const ReleaseCl
   return EmptyReply();
 }
 
-ObjectState MigrationTable::DescribeObject(Transaction& transaction, const ObjectId& object) const {
+ObjectState MigrationTable::DescribeObject(Transaction& transaction, const ObjectId& object) {
   const Result<Inode> inode = LoadInode(transaction, object.file);
   const Result<CodeTableId> table = inode ? ChooseCodeTable(cluster_.map(), *inode) : ForwardError(inode);
   if (!table || WouldCrowdPool(cluster_, object, *cluster_.map().FindCodeTable(*table), *inode)) return {};
@@ -125,14 +125,7 @@ ObjectState MigrationTable::DescribeObject(Transaction& transaction, const Objec
                     .job = GetWriterJob(*inode),
                     .segment_length = range.end - range.begin};
   if (!state.has_writer) return state;
-  const std::optional<SegmentLayout> layout = LoadSegment(transaction, *inode, object.segment);
-  if (!layout) return state;
-  uint64_t open_length = state.segment_length;
-  for (const BaseRecord& base : layout->bases.bases) open_length -= base.range.end - base.range.begin;
-  for (const auto& [group, share] : ComputeGroupShares(*layout)) {
-    if (group == object.group)
-      state.share_bytes = static_cast<uint64_t>(share * static_cast<double>(open_length));
-  }
+  state.share_bytes = segment_shares_.GetShareBytes(transaction, *inode, object, executor_.GetTime());
   return state;
 }
 

@@ -4,6 +4,7 @@
 #include "metadata/attempt_driver.h"
 #include "metadata/base_rewriter.h"
 #include "metadata/operation.h"
+#include "metadata/segment_share_cache.h"
 #include "protocol/backlog_messages.h"
 
 namespace fairfs {
@@ -36,7 +37,7 @@ class MigrationTable {
   };
 
   bool IsClaimed(SegmentId segment) const;
-  ObjectState DescribeObject(Transaction& transaction, const ObjectId& object) const;
+  ObjectState DescribeObject(Transaction& transaction, const ObjectId& object);
   // Returns false if another worker has the segment.
   bool TakeClaim(const SegmentClaim& claim);
 
@@ -47,6 +48,7 @@ class MigrationTable {
   BaseRewriter rewriter_;
   std::map<SegmentId, Claim> claims_;
   std::map<ServerId, BacklogReport> backlog_reports_;
+  SegmentShareCache segment_shares_;
   Lifetime lifetime_;
 };
 

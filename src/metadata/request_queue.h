@@ -28,6 +28,8 @@ struct ClientRequest {
   Callback<Message> done;
   std::vector<PathCheckpoint> path_checkpoints;
   uint64_t required_batch = 0;  // For the records that the checkpoints depend on.
+  // If set, this is a storage server's request without a `message`, and `done` executes it at this cost.
+  std::optional<size_t> server_access_count;
 };
 
 // Start-time fair queuing: serves the job with the lowest tag, which advances by cost divided by weight. A

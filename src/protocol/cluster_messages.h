@@ -180,12 +180,15 @@ struct StoreLogMarkRequest {
 
 // Storage shards answer this too, from their copy.
 struct GetClusterMapRequest {
+  static constexpr size_t kRequiredFieldCount = 2;
   static constexpr MessageType kType = 401;
   static constexpr Access kAccess = Access::kAnyPeer;
   using Reply = ClusterMapUpdate;
 
   uint64_t known_version = 0;
   std::optional<MapSelection> selection;  // If absent, the whole map.
+  // In place of a large update, the leader may send one of version 0 with a disk whose shard has the map.
+  bool accepts_referral = false;
 
   ClusterMapUpdate GetChanges(const ClusterMap& map) const {
     return selection ? SelectChanges(map, known_version, *selection) : map.GetChangesSince(known_version);

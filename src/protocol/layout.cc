@@ -1,5 +1,6 @@
 #include "protocol/layout.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -102,33 +103,24 @@ std::vector<GroupId> ListRangeGroups(const SegmentLayout& layout, ByteRange rang
 }
 
 GroupShares ComputeGroupShares(const SegmentLayout& layout) {
-  GroupShares entries;
+  absl::flat_hash_map<GroupId, double> entries;
   const auto distribute_share = [&](double share, const std::vector<StripeTarget>& targets) {
     double total_weight = 0;
     for (const StripeTarget& target : targets) total_weight += target.weight;
     for (const StripeTarget& target : targets) {
-      if (share > 0 && target.weight != 0)
-        entries.emplace_back(target.group, share * target.weight / total_weight);
+      if (share > 0 && target.weight != 0) entries[target.group] += share * target.weight / total_weight;
     }
   };
   distribute_share(1, layout.targets);
   for (const LayoutMove& move : layout.moves) {
     double moved_share = 0;
-    const auto is_sealed = [&](const auto& entry) {
-      const bool is_listed = std::ranges::binary_search(move.sealed_groups, entry.first);
-      moved_share += is_listed ? entry.second : 0;
-      return is_listed;
-    };
-    std::erase_if(entries, is_sealed);
+    for (const GroupId group : move.sealed_groups) {
+      if (const auto entry = entries.extract(group)) moved_share += entry.mapped();
+    }
     distribute_share(moved_share, move.targets);
   }
-  std::ranges::sort(entries, {}, &GroupShares::value_type::first);
-  GroupShares shares;
-  shares.reserve(entries.size());
-  for (const auto& [group, share] : entries) {
-    if (shares.empty() || shares.back().first != group) shares.emplace_back(group, 0);
-    shares.back().second += share;
-  }
+  GroupShares shares(entries.begin(), entries.end());
+  std::ranges::sort(shares, {}, &GroupShares::value_type::first);
   return shares;
 }
 
