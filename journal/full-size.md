@@ -1,6 +1,6 @@
 # Where the main job's time goes at full size
 
-A model tester measured commit dcd51d5f with default settings. [The last section](#release-050-at-full-size) has release 0.5.0.
+A model tester measured commit dcd51d5f with default settings. [The last section](#with-the-leader-relieved) has the newest code.
 
 ## Machines and the limit
 
@@ -99,7 +99,29 @@ The runs are single and of different lengths, so only large differences count. M
 3. **Migration.** With links as the limit, a checkpoint that is wholly migrated [can get 40%](full-size-cpu.md#what-stands-in-the-way) of the relay. Its chunks take no credit, and placement does not count them.
 4. **Uneven servers.** Even the best seconds reach about half of the relay, whose ranks stay on one pair each. Faster servers get no more than the typical one.
 
-## Question for the next run
+## With the leader relieved
 
-The large fetches came from the second session that a reader opens for contents leases, which had a map of its own. With that map shared, large updates referred to the shards, and no request repeated to a leader that is only busy,
-does the leader stay responsive through a long run, and if not, what does it spend its time on?
+The question was whether the leader stays responsive through a long run once [the causes of its load](bugs/hang720-leader-overload-at-full-size.md) are removed, and if not, what it spends its time on.
+One run of 60 s each, with checkpoints of 32,000 MiB, on two sets of machines of the same counts.
+
+| | Shared map, referrals and probes | And servers' queries made cheap and queued |
+| --- | --- | --- |
+| The limit: the relay, MiB/s | 8,527 | 8,693, or 3.7 s for a checkpoint |
+| Checkpoint, MiB/s; of the limit | 675; 8% | **1,963; 23%** |
+| Its best 5 s | | 4,143; 48% |
+| First checkpoint: half, 90% and all nodes done, s | | 12.2, 14.8, 17.9 |
+| Second, from 6.3 s | | 24.8, 28.9, 30.6 |
+| A write: median, p99, slowest | Slowest 38 s | 14 ms, 0.8 s, 3.5 s |
+| Small reads: median, p99, ms | | 13, 112 |
+| Another job's `mkdir`: median, slowest, s; failed | 1.7, 4.1; none | 0.4, 3.4; none |
+| Median server's CPU time: fairfs, idle, stolen | | 24%, 36%, 6% |
+| Flash busy; hard disks busy | | 2.6%; 1.1% |
+| Median client's idle time | | 73% |
+| The leader's machine: fairfs, idle, stolen | | 27%, 10%, 16% |
+
+No request failed and no disk failed over. The last nodes of the first checkpoint included the one that lost 51% of its CPU time. The targets of 50%, 3 s and 1 s are still missed:
+
+- **Migration.** The rate was about 4,000 MiB/s until migration began at 12 s, and 1,000 to 2,000 afterwards, where the links' limit with migration is about 3,500.
+- **The leader's machine** is still nearly full, but nearly two thirds of its busy time are outside fairfs, in etcd and probably the tunnels. No function has over 2% of the profile, and executing requests has 17%.
+- **The map** reached 11,826 groups.
+- The reads of 1 MiB of a job with weight 1 took up to 10 s in the first 20 s, beside the checkpoint's weight of 20. That was not traced.
