@@ -8,4 +8,7 @@
 
 **Test.** `mount/killed_agent_leaves_stale_pages`. The fix costs nothing.
 
-**Open.** The pages stay if both processes are killed at once, or after `umount --force`, which aborts the connection first.
+**`fairfs umount --force`** aborted the connection first. It now announces that by a `getxattr` that needs no server, and the mount ends and drops its pages before it replies.
+A paused mount delays the command by 2.6 s. The test is `mount/aborted_mount_leaves_stale_pages --force`.
+
+**Open.** The pages stay if both processes are killed at once, since no process is left to drop them, or after the system's `umount -f`, which aborts the connection without a request.

@@ -13,15 +13,26 @@
 - **Tests.** The five with `into_mapping` in their names in `test_mount_data_races.py`, and the testers' scripts.
 - **Cost.** After a write-back or such a drop, and during a drop, each thread's next read reads /proc. Such a cached read of 4 KiB took 214 to 821 us in place of 9 to 13 us in the first version
   (three medians, at load 200). A read into a mapping then also waits for a durable write.
-- **Still open:** a source on another mount or file system, an io_uring read whose entry is gone while another entry reads the same range into other memory (expected failures),
+- **Fixed:** `read`, its variants and AIO from another mount of the node. A mount registers the processes that may have writable mappings, by a lock of one byte of /dev/fuse (`MapperRegistry`).
+  For those, the source copies the data into the mapping before it replies, and repeats each page until it reads back equal. `test_read_into_mapping_reaches_file` with source 1 failed before.
+  Each direct read costs one `fcntl`, and one of a registered process also a read of /proc on another thread. A child that has inherited the mapping is registered only by a page fault that reaches the mount.
+- **Still open:** a source on another kind of file system or in another PID namespace, io_uring from another mount, an io_uring read whose entry is gone while another entry reads the same range into other memory (expected failures),
   and a mount that may not trace the process.
 - **Why the page cannot stay** (Linux 6.12.124). `fuse_file_mmap` calls `invalidate_inode_pages2` for each mapping of a direct file. `invalidate_complete_folio2` removes a clean page
   whatever its references, and `fuse_launder_folio` cleans it whatever the reply, so a file system cannot refuse. `FUSE_NOTIFY_STORE` in place of the mount's own invalidations would not stop that one,
   and would overwrite concurrent stores. Another thread can then read the page again before the transfer ends. From there to the caller's load of the old bytes the mount gets no request:
-  `fuse_release_user_pages` dirties a page that has no file. So only the mount that serves the read can repair it. For a source on another file system no fix is possible.
+  `fuse_release_user_pages` dirties a page that has no file. So only the mount that serves the read can repair it.
 - **Failed attempt, for two io_uring reads of one range.** Once a queue had wrapped around, the mount ignored its entries and took every mapping for a possible buffer. Beside a mapping
   that was dropped about every 10 ms, 4,673 of 20,816 reads into heap memory then failed with `EAGAIN`, against none of 28,320. The change was undone.
-- **Options not built, for other sources.** Delaying the write-back until the transfer has ended needs the transfer, which /proc does not show for io_uring or AIO. A reference
-  to the dropped page in a pipe would let a later `msync` save the data, but loads would give the old bytes until then, and the repair would overwrite later stores.
+- **Experiments for other sources** (Linux 7.3, one run each). A read of one page from a paused mount that may not trace the reader overlapped another process's `mmap`.
+
+  | Variant | New bytes in the mapping and the file | Conclusion |
+  | --- | --- | --- |
+  | Unchanged | 0 | That `mmap` sends no notice, so ranged notices cannot help |
+  | The page is also in a pipe | 0; the pipe has all 4,096 | Loads stay wrong until a repair, which would overwrite later stores |
+  | The write-back stays unread until the transfer has ended | 4,096 | A delay works. The reader meanwhile waits for the page's lock |
+
+- **Left to try:** that delay in the mount. Each write-back would first search all threads of the registered processes for a read, wait for it, and then fetch the page with `FUSE_NOTIFY_RETRIEVE`.
+  The wait must end within the lease's 2.2 s, and /proc shows no transfer of io_uring or AIO.
 - **Options not built.** Without `FOPEN_DIRECT_IO`, `read` would come from pages, which can be stale after a pause. A notice with the written range, or a
   comparison of each page with the servers' data, would spare the pages that the other client has not changed, but not the other cases.

@@ -22,8 +22,12 @@ It is in the client and not in the mount, because only there can a request that 
 `Table::kExpiredLocks`. A conflicting grant deletes them, and otherwise the reopen of a handle from the same expiry restores them. A restore of the metadata makes them invalid.
 Keeping them in the leader's memory would be shorter, but a failover often comes with the outage. An `F_GETLK` that found the range free does not count as taking it.
 
-**Not covered.** A process of another user that relies on the lock, as under `flock FILE sudo COMMAND`; a process on another node, as under `flock FILE ssh HOST COMMAND`; and stores to a mapping
-that are written back only after the unlock.
+**Another user's descendant.** A review found that `flock FILE sudo COMMAND` still overwrote the next holder's data. Before a change or an open for writing, the mount now lists the caller's ancestors
+if another user has a lock. If one of them has set that lock or opened its descriptor, the caller's user depends on it until the unlock (`InheritedLocks`), also across a `remount`.
+All three forms in `mount/lost_lock_does_not_stop_other_user` failed before. It costs one read of /proc for each ancestor. Fencing every user was rejected, because one user's lost lock would stop the whole node.
+
+**Still open** (that script with `--other-node`). For `flock FILE ssh HOST COMMAND`, the writing node gets the same requests as from a program that needs no lock, so no fix is possible.
+The same holds for another user's process that does not descend from the holder. A descriptor that a descendant has opened before the lock is not covered either.
 
 **Cost.** One more round trip for each piece of an overwrite while its user holds any lock on that client ([measured](../io-threads.md#writes-under-a-lock)), and one more metadata read for each lock request.
 

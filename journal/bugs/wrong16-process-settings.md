@@ -12,8 +12,8 @@ The wait of a write has a timeout, because `mmap` can hold the memory map while 
 
 A second tester found that each new thread's first write could wait for that timeout of 5 s beside an `mmap`, and that
 `( echo header; program ) > file` ignored the program's variable, because the shell had written under the same pid. The mount now reads the variable once for each
-process and program name, and not again for the process that opened the file. The timeout is 1 s. An `exec` that keeps the name still goes unnoticed: the
-files of `/proc` that identify an `exec` wait for it, and it may wait for the mount.
+process and program name, and not again for the process that opened the file. The timeout is 1 s. The auxiliary vector shows an `exec` that keeps the name, unless the process is untraceable or has no random addresses
+(`test_exported_variable_applies_after_exec_of_same_program`).
 
 **Redirected output.** If the first write of a descriptor comes from another program of the opener's user, the mount reads that program's job in the background and renews the
 capability with it (`test_redirected_output_is_charged_to_exported_job`). A Slurm job is kept. That costs one read of `/proc` for each open for writing, and one for its first write.
@@ -26,4 +26,4 @@ buffer grant come with the open. The mount cannot see a shell's variables then: 
 
 **Tests.** `tests/integration/test_mount_isolation.py`.
 
-**Cost.** An open waits while its own process holds its memory map. Each open reads one more file of `/proc`, and each metadata request makes one `stat` there. Each write of a write-behind descriptor reads the caller's name there. Not measured.
+**Cost.** An open waits while its own process holds its memory map. Each open reads one more file of `/proc`, and each metadata request makes one `stat` there. Each write of a write-behind descriptor reads the caller's name and auxiliary vector there. Not measured.

@@ -7,12 +7,14 @@ write had been acknowledged, which hid a late agent.
 is paused, the agent must lock each dirty page with a thread of its own, within the 0.4 s by which the leader's wait exceeds the lease. At a load
 average of 196 on 32 cores, 1,000 pages were locked in time in 6 of 6 runs, and 2,000 and 4,000 were not in one run each.
 
-**Options, none built.**
+**Failed attempt: a limit on dirty pages.** With `max_bytes` of the mount's backing device at 1 MiB, a mapping of 8,000 stored pages was current in 5 of 5 pauses, against none of 5 without it.
+But ten passes of stores over those pages took 10 and 14 s in place of 0.4 and 0.5 s, at a load average above 100, because each pass then writes every page back. It was not kept.
+
+**Options not built.**
 
 - The agent could accept write-backs while the main process is silent. It cannot read only those from the device, and pages whose write-back the main
   process has already read would each still need a thread.
 - The agent could start before the lease ends. That only widens the margin, and drops the pages of a mount that is merely slow.
-- A limit on the mount's dirty pages needs root, and still depends on the agent's speed.
 
 **Why the first option is not complete** (Linux 6.12.124). `invalidate_inode_pages2_range` unmaps the range once, but `filemap_fault` maps a cached page again with no request,
 and `fuse_launder_folio` waits for one write-back for each dirty page. So the time grows with the dirty pages, while the leader's wait is fixed. An answer by the agent would also let

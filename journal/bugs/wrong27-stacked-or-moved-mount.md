@@ -17,8 +17,9 @@ The lookup still failed, and `sendfile` gave `EIO`, if those processes had no di
 [no descriptor](wrong57-seek-end-after-lazy-unmount.md), or in a user's covered mount. A read that would fail now first waits up to 0.5 s for a probe through its caller's descriptor
 (`test_file_grows_after_its_opener_has_left_the_unmounted_mount`). A page fault does not wait for it.
 
-**Remaining.** `proc_pid_get_link` (fs/proc/base.c) refuses the descriptors of a process that the agent may not trace, so such a caller still gets `EIO`
-(`test_untraceable_sendfile_succeeds_in_unmounted_mount`, expected to fail).
+**Remaining.** `proc_pid_get_link` (fs/proc/base.c) refuses the descriptors of a process that the agent may not trace, so such a caller still got `EIO`.
+Without a path, root's agent now makes a detached mount of its own connection for each lookup (`fsopen`, since Linux 5.14), wherever other mounts remain
+(`test_untraceable_sendfile_succeeds_in_unmounted_mount`). A user's agent may not, so its covered mount keeps the fault (`test_untraceable_sendfile_succeeds_in_covered_mount`, expected to fail).
 
 A second tester showed the same cause with a relative mount point whose path was later removed (WRONG38), and with a user's `umount --force`, which only
 detached the mount and failed no call (OTHER13). A mount that its agent can no longer reach after an unmount now ends.

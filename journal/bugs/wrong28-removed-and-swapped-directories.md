@@ -19,6 +19,7 @@ FUSE has no request for either: `do_dentry_open` returns before `f_op->open` for
 have to hold a handle for every file in the kernel's cache, which would keep removed files' space without limit.
 An attempt opened a handle in each lookup and closed it at the kernel's forget. That test then passed. It was undone, because each first lookup became a metadata change,
 and another node's removal frees no space until this kernel forgets the file.
-A FIFO that was removed before a `remount` also gives `ESTALE`, because the attributes are not saved.
+
+**Across a `remount`,** the attributes are now saved (`test_removed_fifo_keeps_attributes_across_restart`).
 
 **Evidence.** [A minimal FUSE file system](../../experiments/kernel-limits/minimal_file_system.cc) shows on Linux 7.3 that an open with `O_PATH` sends no `FUSE_OPEN`.

@@ -8,8 +8,7 @@
 - **Tests.** `test_creation_at_moved_directory_gives_eexist_during_another_rename`. Only the tester's `history/moved_directory_gives_estale_beside_rename --outage` covers the pause.
 - **Cost.** A lookup of a directory with a pending move reads the caller's system call and environment.
 - **A repeated name.** Another model tester showed that `mkdir model/model` got no alias, and failed in 84 of 100 calls. A name that is also an earlier component now gets one
-  if the last component follows the name of the lookup's directory. The test's `done/done` cases failed before.
-- **Still open** for an untraceable caller (that script with `--untraceable`, expected to fail). It also is if the walk passes another directory of the created name that has moved too,
-  or passes one and then reaches the last component through a symlink, `.`, `..` or the mount point.
+  too, and the kernel repeats the walk if that was the earlier one. The test's `done/done`, `done/./done` and `done/link/done` cases failed before.
+- **Still open** for an untraceable caller (that script with `--untraceable`, expected to fail). It also is if the walk passes another directory of the created name that has moved too.
 
 **Evidence.** [A minimal FUSE file system](../../experiments/kernel-limits/minimal_file_system.cc) shows on Linux 7.3 that `mkdir` gives the same `ESTALE`.

@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -172,6 +173,9 @@ class FileHandle {
   virtual void VerifyLocks(const CallOptions& options, Callback<void> done) = 0;
   // Whether `is_owned` selects one of this handle's locks, lost ones included.
   virtual bool HasLock(const LockFilter& is_owned) const = 0;
+  // Makes the changes of the user `uid` depend on this handle's locks too, until it has none. See UserLocks.
+  virtual void AddDependentUid(uint32_t uid) = 0;
+  virtual const std::set<uint32_t>& GetDependentUids() const = 0;
   // For a caller whose locks apply to all of its handles. Returns kIoError if a lock that `is_owned` selects
   // among those of the file's other handles is lost. With `adopts_locks`, this handle then has those locks
   // too, so their loss fences its writes. `is_owned` and `done` may run before the call returns.

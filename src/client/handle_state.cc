@@ -145,6 +145,17 @@ void HandleState::Confirm(uint64_t generation, const Deadline& deadline, Callbac
                   });
 }
 
+void HandleState::UpdateUserLocks() {
+  user_locks_.UpdateHolder(*this);
+  for (const uint32_t uid : dependent_uids_) context_.metadata.GetUserLocks(uid).UpdateHolder(*this);
+  if (locks_.empty()) dependent_uids_.clear();
+}
+
+void HandleState::AddDependentUid(uint32_t uid) {
+  dependent_uids_.insert(uid);
+  UpdateUserLocks();
+}
+
 void HandleState::AddLock(const FileLock& lock) {
   FileLock merged = lock;
   std::erase_if(locks_, [&](const FileLock& held) {
@@ -155,7 +166,7 @@ void HandleState::AddLock(const FileLock& lock) {
     return true;
   });
   locks_.push_back(merged);
-  user_locks_.UpdateHolder(*this);
+  UpdateUserLocks();
 }
 
 void HandleState::RemoveLock(const FileLock& range) {
@@ -168,7 +179,7 @@ void HandleState::RemoveLock(const FileLock& range) {
     if (range.end < held.end) locks_.emplace_back(held).begin = range.end;
   }
   has_lost_lock_ = std::ranges::any_of(locks_, IsLockLost);
-  user_locks_.UpdateHolder(*this);
+  UpdateUserLocks();
 }
 
 bool HandleState::HasLostLockOfOwner(const FileLock& lock) const {
@@ -199,7 +210,7 @@ void HandleState::VerifyLocks(uint64_t loss_count, const Deadline& deadline, Cal
 void HandleState::RestoreState(const SavedHandle& saved) {
   locks_ = saved.locks;
   has_lost_lock_ = saved.has_lost_lock;
-  user_locks_.UpdateHolder(*this);
+  UpdateUserLocks();
   leader_clock_.SetOffset(saved.leader_clock_offset);
 }
 
@@ -228,7 +239,9 @@ void HandleState::RecordLockLoss() {
   for (FileLock& lock : locks_) lock.mode = LockMode::kUnlocked;
   has_lost_lock_ = true;
   ++lock_loss_count_;
-  if (!is_closed_) user_locks_.RecordLoss();
+  if (is_closed_) return;
+  user_locks_.RecordLoss();
+  for (const uint32_t uid : dependent_uids_) context_.metadata.GetUserLocks(uid).RecordLoss();
 }
 
 void HandleState::HandleReopenReply(TimePoint send_time, Result<OpenReply> reply) {
@@ -301,7 +314,7 @@ void HandleState::SendReport(bool has_writes_in_flight, const Deadline& deadline
 
 void HandleState::Close(Callback<void> done) {
   is_closed_ = true;
-  user_locks_.UpdateHolder(*this);
+  UpdateUserLocks();
   if (reported_write_count_ == write_count_) report_.modification_time.reset();
   SendClose(std::move(done));
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "client/client_context.h"
@@ -87,6 +88,9 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   // These follow the successful SetLockRequests of this handle, and the unlocks of all handles of its file.
   void AddLock(const FileLock& lock);
   void RemoveLock(const FileLock& range);
+  // See FileHandle::AddDependentUid.
+  void AddDependentUid(uint32_t uid);
+  const std::set<uint32_t>& dependent_uids() const { return dependent_uids_; }
   // A lost one has mode kUnlocked.
   const std::vector<FileLock>& locks() const { return locks_; }
   bool HasLocks() const { return !locks_.empty(); }
@@ -141,6 +145,7 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
  private:
   void SetCapability(const Capability& capability);
   void RecordConfirmation(TimePoint send_time, uint64_t generation);
+  void UpdateUserLocks();
   void RecordLockLoss();
   void RecordLeaderState(TimePoint send_time, const OpenReply& reply);
   void SendClose(Callback<void> done);
@@ -161,6 +166,7 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   uint64_t loss_count_ = 0;
   // The ranges that their owners have locked in any mode and not unlocked. A lost one has mode kUnlocked.
   std::vector<FileLock> locks_;
+  std::set<uint32_t> dependent_uids_;
   bool has_lost_lock_ = false;  // Whether `locks_` has a lost range.
   uint64_t lock_loss_count_ = 0;
   Capability capability_;

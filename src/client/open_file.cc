@@ -421,6 +421,9 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     access_.handle->VerifyLocks(access_.handle->lock_loss_count(), MakeDeadline(options), std::move(done));
   }
 
+  void AddDependentUid(uint32_t uid) override { access_.handle->AddDependentUid(uid); }
+  const std::set<uint32_t>& GetDependentUids() const override { return access_.handle->dependent_uids(); }
+
   bool HasLock(const LockFilter& is_owned) const override {
     return std::ranges::any_of(access_.handle->locks(), std::cref(is_owned));
   }

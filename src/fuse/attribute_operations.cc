@@ -2,6 +2,7 @@
 #include <linux/capability.h>
 #include <sys/xattr.h>
 
+#include "fuse/caller_credentials.h"
 #include "fuse/kernel_request.h"
 
 namespace fairfs {
@@ -288,8 +289,9 @@ FileAttributes ApplyChange(FileAttributes attributes, const SetAttributesRequest
   return attributes;
 }
 
-void ChangeAttributes(const KernelRequest& request, FileId file, const struct stat& values, int fields,
+void ChangeAttributes(const KernelRequest& request, NodeId node, const struct stat& values, int fields,
                       const std::optional<FileAttributes>& truncated) {
+  const FileId file = GetFileId(node);
   // A truncation sets the modification time itself, and needs no ownership for it.
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) fields &= ~(FUSE_SET_ATTR_MTIME | FUSE_SET_ATTR_MTIME_NOW);
   SetAttributesRequest change{.path = {file}};
@@ -304,9 +306,20 @@ void ChangeAttributes(const KernelRequest& request, FileId file, const struct st
       !change.modification_time)
     return ReplyChangedAttributes(request, file, /*is_truncation=*/true, *truncated);
   change.context = request.BuildContext();
+  if (change.context.credentials.has_unknown_groups && node == file.value) {
+    AddGroupProvedByChange(change.context.credentials,
+                           request.mount().files.sizes().ListPossiblePermissions(node), change.gid,
+                           change.mode);
+    // No later request of thread id 0 shows that it has applied the reply to a creation.
+    if (change.gid) request.mount().inode_locks.WaitUntilApplied(node, [] {});
+  }
   request.mount().client.CallMetadata(
       change, request.options(),
-      [request, file, change, is_truncation = truncated.has_value()](Result<FileAttributes> attributes) {
+      [request, node, file, change,
+       is_truncation = truncated.has_value()](Result<FileAttributes> attributes) {
+        if (attributes && attributes->type == FileType::kRegular && node == file.value &&
+            !request.mount().inode_locks.HasUnappliedReply(node))
+          request.mount().files.sizes().ReplacePermissions(node, *attributes);
         if (!attributes && attributes.error().code == ErrorCode::kStaleHandle) {
           if (const auto removed = request.mount().directories.FindRemovedAttributes(file))
             attributes = ApplyChange(*removed, change, request.mount().loop.GetWallTime());
@@ -393,7 +406,7 @@ void SendTruncation(const KernelRequest& request, FileId file, const struct stat
     if (!attributes) return ReplyChangedAttributes(request, file, /*is_truncation=*/true, attributes);
     if (size == 0) request.mount().files.TakeUnreportedError(file);  // The lost data would be gone too.
     Task change = [request, file, values, fields, attributes] {
-      ChangeAttributes(request, file, values, fields, *attributes);
+      ChangeAttributes(request, file.value, values, fields, *attributes);
     };
     const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(file);
     if (!kernel) return change();
@@ -440,8 +453,8 @@ void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values,
       writer->is_dirty = false;
       writer->file->DiscardModificationTime();
     }
-    return SyncLastWriter(request, file, [request, file, values = *values, fields] {
-      ChangeAttributes(request, file, values, fields, std::nullopt);
+    return SyncLastWriter(request, file, [request, node, values = *values, fields] {
+      ChangeAttributes(request, node, values, fields, std::nullopt);
     });
   }
   // The kernel would truncate only the alias. It repeats the lookup, which then returns the file itself.

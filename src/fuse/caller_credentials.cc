@@ -1,5 +1,7 @@
 #include "fuse/caller_credentials.h"
 
+#include <sys/stat.h>
+
 #include <sstream>
 
 #include "client/job_identity.h"
@@ -21,7 +23,38 @@ std::vector<IdRange> ReadMappedIds(uint32_t thread_id, const std::string& file_n
   return ranges;
 }
 
+uint32_t GetGid(const PermissionValues& values) { return values.back(); }
+
+void AddOnlyGid(Credentials& credentials, std::span<const PermissionValues> permissions) {
+  const uint32_t gid = GetGid(permissions.front());
+  if (std::ranges::count(permissions, gid, GetGid) == std::ssize(permissions))
+    credentials.groups.push_back(gid);
+}
+
 }  // namespace
+
+// The kernel accepts the inode's own gid from a non-member, and removes the set-gid bit for one.
+void AddGroupProvedByChange(Credentials& credentials, std::span<const PermissionValues> permissions,
+                            std::optional<uint32_t> gid, std::optional<uint32_t> mode) {
+  if (!credentials.has_unknown_groups || permissions.empty()) return;
+  if (gid) {
+    if (std::ranges::count(permissions, *gid, GetGid) == 0) credentials.groups.push_back(*gid);
+  } else if ((mode.value_or(0) & S_ISGID) != 0) {
+    AddOnlyGid(credentials, permissions);
+  }
+}
+
+// With fs.protected_hardlinks, anyone but the owner needs permission to read and write.
+void AddGroupProvedByLink(Credentials& credentials, std::span<const PermissionValues> permissions) {
+  const auto needs_group = [&](const PermissionValues& values) {
+    const auto [mode, uid, gid] = values;
+    return uid != credentials.uid && (~mode & (S_IROTH | S_IWOTH)) != 0;
+  };
+  if (credentials.has_unknown_groups && !permissions.empty() &&
+      std::ranges::all_of(permissions, needs_group) &&
+      ReadProcessFile("sys/fs", "protected_hardlinks").starts_with('1'))
+    AddOnlyGid(credentials, permissions);
+}
 
 Credentials ReadCallerCredentials(uint32_t thread_id, uint32_t uid, uint32_t gid) {
   if (uid == 0 || thread_id == 0) return {.uid = uid, .gid = gid, .has_unknown_groups = uid != 0};

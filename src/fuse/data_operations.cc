@@ -32,6 +32,7 @@ void ReplyData(const KernelRequest& request, const Buffer& data) {
 }
 
 void ReadPages(const KernelRequest& request, MountHandle& handle, uint64_t offset, size_t size) {
+  request.mount().files.RegisterMappers(handle.id, request.GetThreadId());
   InspectLockOwnerMappings(request.mount(), handle, [=, &handle](std::set<uint32_t> unmapped_process_ids) {
     request.mount().files.FindKernelFile(handle.id)->ReadPages(
         handle, request.GetThreadId(), offset, size, request.options(),
@@ -239,6 +240,25 @@ void ReplyDirectRead(const KernelRequest& request, FileId source, uint64_t offse
       });
 }
 
+// Another mount can drop the pinned pages at any time, so the data first goes into the present ones.
+void FillOtherMountsPages(const KernelRequest& request, FileId source, uint64_t offset, BufferList parts) {
+  MountState& mount = request.mount();
+  if (parts.GetSize() == 0 || !IsMapperOfOtherMount(mount.agent.device(), request.GetThreadId()))
+    return ReplyDirectRead(request, source, offset, std::move(parts));
+  const Buffer data = parts.Concatenate();
+  const auto is_filled = std::make_shared<bool>(false);
+  // After a reply, the copy could overwrite the thread's later data, so not even a kill ends the wait.
+  mount.inspector.Inspect(
+      request.GetThreadId(), /*should_give_up=*/nullptr,
+      [request, source, offset, is_filled, parts = std::move(parts)](const ProcessSettings&) mutable {
+        *is_filled ? ReplyDirectRead(request, source, offset, std::move(parts)) : request.ReplyError(EIO);
+      },
+      [is_filled, data, source, offset, thread_id = request.GetThreadId(),
+       device_number = mount.agent.device_number()] {
+        *is_filled = FillForeignReadBuffer(thread_id, device_number, source.value, offset, data.view());
+      });
+}
+
 // The data counts as read under the caller's locks only if they have lasted until it is complete.
 Callback<BufferList> VerifyOwnerLocksAfterRead(const KernelRequest& request, const MountHandle& handle,
                                                LockFilter is_owned, Callback<BufferList> done) {
@@ -258,8 +278,9 @@ void ServeDirectRead(const KernelRequest& request, MountHandle& handle, uint64_t
       [file = handle.id, offset](const KernelRequest& self, BufferList data) {
         const size_t length = data.GetSize();
         self.mount().files.FindKernelFile(file)->PrepareReadReply(
-            self.GetThreadId(), offset, length,
-            [=, data = std::move(data)]() mutable { ReplyDirectRead(self, file, offset, std::move(data)); });
+            self.GetThreadId(), offset, length, [=, data = std::move(data)]() mutable {
+              FillOtherMountsPages(self, file, offset, std::move(data));
+            });
       });
   reply = VerifyOwnerLocksAfterRead(
       request, handle, SelectLocksOfReader(request.GetThreadId(), info.lock_owner), std::move(reply));

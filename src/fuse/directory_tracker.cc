@@ -13,6 +13,10 @@ constexpr Duration kRelocationTimeout = 1s;
 constexpr Duration kLockedRelocationTimeout = 50ms;
 constexpr Duration kLookupRetryInterval = 1ms;
 constexpr int kMaxRelocationAttemptCount = 32;
+// The reply to this mount's own rename follows its notices.
+constexpr Duration kChangeCheckDelay = 100ms;
+// Every node that has cached a tree would otherwise repeat another node's work on it.
+constexpr size_t kMaxCheckedChangeCount = 8;
 
 ListRequest BuildListRequest(FileId directory, uint64_t cookie, uint32_t entry_count) {
   return {BuildDaemonContext(), {directory}, cookie, entry_count};
@@ -52,11 +56,6 @@ std::vector<SavedDirectoryName> DirectoryTracker::ListNames() const {
   names.reserve(names_.size());
   for (const auto& [directory, name] : names_) names.push_back({name.first, name.second, directory});
   return names;
-}
-
-std::string DirectoryTracker::GetRecordedName(FileId directory) const {
-  const auto name = names_.find(directory);
-  return name == names_.end() ? "" : name->second.second;
 }
 
 FileId DirectoryTracker::FindDirectory(const PathReference& name) const {
@@ -109,6 +108,14 @@ void DirectoryTracker::RecordAttributes(const FileAttributes& attributes) {
   if (IsTracked(attributes.type)) inodes_[FileId{attributes.inode}].attributes = attributes;
 }
 
+std::vector<FileAttributes> DirectoryTracker::ListAttributes() const {
+  std::vector<FileAttributes> attributes;
+  for (const auto& [file, inode] : inodes_) {
+    if (inode.attributes.inode != 0) attributes.push_back(inode.attributes);
+  }
+  return attributes;
+}
+
 void DirectoryTracker::Forget(FileId file, uint64_t reference_count) {
   if (const auto inode = inodes_.find(file);
       inode != inodes_.end() && inode->second.reference_count > reference_count) {
@@ -121,7 +128,7 @@ void DirectoryTracker::Forget(FileId file, uint64_t reference_count) {
 
 std::optional<FileAttributes> DirectoryTracker::FindRemovedAttributes(FileId file) const {
   const auto inode = inodes_.find(file);
-  // A name that a restart has restored has no attributes.
+  // A name that a restart from an earlier release has restored has no attributes.
   if (inode == inodes_.end() || inode->second.attributes.inode == 0) return std::nullopt;
   FileAttributes attributes = inode->second.attributes;
   attributes.link_count = 0;
@@ -165,6 +172,33 @@ void DirectoryTracker::RelocateMoved(FileId directory, Task done) {
     ++inode->second.move_count;
   }
   Relocate(directory, std::move(done));
+}
+
+void DirectoryTracker::RecordNotice(FileId file) {
+  const auto name = names_.find(file);
+  if (name == names_.end() && file != kRootDirectory) return;
+  if (changed_directories_.empty())
+    executor_.ScheduleAfter(kChangeCheckDelay, [this] { CheckChangedDirectories(); });
+  changed_directories_[file] = name == names_.end() ? std::nullopt : std::optional(name->second);
+}
+
+// The request takes no lease, which would make the directory's next change wait for this mount.
+void DirectoryTracker::CheckChangedDirectories() {
+  const auto changed = std::exchange(changed_directories_, {});
+  size_t checked_count = 0;
+  for (const auto& [directory, name] : changed) {
+    if (!name || !changed.contains(name->first)) continue;
+    const PathReference path{name->first, name->second};
+    if (FindDirectory(path) != directory) continue;
+    if (++checked_count > kMaxCheckedChangeCount) return;
+    client_.CallMetadata(StatRequest{.context = BuildDaemonContext(), .path = path, .follow_symlink = false},
+                         {kRelocationTimeout},
+                         [this, path, directory = directory](const Result<FileAttributes>& found) {
+                           const bool has_left = found ? found->inode != directory.value
+                                                       : found.error().code == ErrorCode::kNotFound;
+                           if (has_left && FindDirectory(path) == directory) RelocateMoved(directory, [] {});
+                         });
+  }
 }
 
 void DirectoryTracker::VerifyLocation(const FileAttributes& attributes, Task done) {

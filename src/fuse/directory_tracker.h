@@ -33,8 +33,6 @@ class DirectoryTracker {
   // other directory that it had there, or zero.
   FileId RecordName(const PathReference& name, FileId directory);
   std::vector<SavedDirectoryName> ListNames() const;
-  // Returns the kernel's name of `directory` in its parent, or an empty string.
-  std::string GetRecordedName(FileId directory) const;
   // Returns the directory that the kernel has under `name`, or zero.
   FileId FindDirectory(const PathReference& name) const;
 
@@ -49,6 +47,8 @@ class DirectoryTracker {
   void RecordEntryReply(const FileAttributes& attributes);
   // For each other reply with attributes.
   void RecordAttributes(const FileAttributes& attributes);
+  // Returns the last attributes of the kernel's directories and special files.
+  std::vector<FileAttributes> ListAttributes() const;
   // The kernel has dropped `reference_count` references.
   void Forget(FileId file, uint64_t reference_count);
   // `file` has been deleted. Returns nothing for a regular file or a symlink.
@@ -64,6 +64,9 @@ class DirectoryTracker {
   uint64_t AllocateAliasNumber() { return ++alias_count_; }
   // Follows this mount's rename of `directory`, in which the kernel may have moved only the alias.
   void RelocateIfAliased(FileId directory);
+  // For each end of an inode's lease by a notice. A rename ends those of the directory and of its parent, and
+  // getcwd sends no request, so the directory is then relocated in the background.
+  void RecordNotice(FileId file);
   // Relocates the inode if it is a directory that has moved. `done` may run at once.
   void VerifyLocation(const FileAttributes& attributes, Task done);
   // The same for the kernel's ancestors of `directory`, which a rename checks for
@@ -102,6 +105,7 @@ class DirectoryTracker {
   using AttemptCallback = absl::AnyInvocable<void(AttemptResult)>;
 
   void EraseName(FileId directory);
+  void CheckChangedDirectories();
   bool IsLocationVerified(FileId directory, FileTime change_time) const;
   // Returns a task that runs `done`, unless a timeout has done so.
   std::function<void()> AddTimeout(Duration timeout, Task done);
@@ -125,6 +129,7 @@ class DirectoryTracker {
   absl::flat_hash_map<FileId, KernelInode> inodes_;
   std::map<Name, FileId> directories_;
   std::map<FileId, Name> names_;
+  std::map<FileId, std::optional<Name>> changed_directories_;  // With their names at the notice.
   uint64_t alias_count_ = 0;
 };
 

@@ -116,7 +116,7 @@ void OpenHandle(const KernelRequest& request, OpenRequest open, int flags, const
     if (handle->is_writable && !is_batch_job) handle->opener_program = IdentifyProgram(self.GetThreadId());
     handle->has_write_behind = write_behind_bytes != 0;
     if (handle->has_write_behind)
-      handle->inspected_writers.insert(IdentifyProgram(ReadProcessId(self.GetThreadId())));
+      handle->inspected_writers.insert(IdentifyProgramRun(ReadProcessId(self.GetThreadId())));
     on_success(self, handle);
   };
   // If another client has made a symlink or special file of that name, the kernel must repeat its lookup.
@@ -427,9 +427,9 @@ void Sync(fuse_req_t raw_request, fuse_ino_t, int, fuse_file_info* info) {
 void ApplyWriterSettings(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle,
                          Task done) {
   if (!handle->has_write_behind) return done();
-  const std::string thread_key = IdentifyProgram(request.GetThreadId());
+  const std::string thread_key = IdentifyProgramRun(request.GetThreadId());
   if (handle->inspected_writers.contains(thread_key)) return done();
-  const std::string process_key = IdentifyProgram(ReadProcessId(request.GetThreadId()));
+  const std::string process_key = IdentifyProgramRun(ReadProcessId(request.GetThreadId()));
   const auto record_writer = [handle, thread_key, process_key] {
     if (handle->inspected_writers.size() >= kMaxInspectedWriterCount) handle->inspected_writers.clear();
     handle->inspected_writers.insert({thread_key, process_key});
@@ -468,16 +468,22 @@ void AdoptWriterJob(const KernelRequest& request, const std::shared_ptr<MountHan
 
 void ClearSetIdBitsForWriter(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle,
                              Task done) {
-  if (handle->opener.second != 0 || fuse_req_ctx(request.get())->uid == 0 || handle->has_cleared_set_id_bits)
-    return done();
-  const std::optional<FileAttributes> latest = request.mount().files.FindKernelAttributes(handle->id);
-  const uint32_t mode = handle->file->GetAttributes().mode | (latest ? latest->mode : 0);
-  if ((mode & (S_ISUID | S_ISGID)) == 0) return done();
-  request.CallMetadata(
-      RecordAccessRequest{.file = handle->id, .handle = handle->file->Save().id, .is_write = true},
-      [handle, done = std::move(done)](const KernelRequest&, const EmptyReply&) mutable {
-        handle->has_cleared_set_id_bits = true;
-        done();
+  const uint32_t uid = fuse_req_ctx(request.get())->uid;
+  if (handle->opener.second != 0 || uid == 0) return done();
+  const std::pair writer(handle->file->Save().id, uid);
+  if (handle->reported_writers.contains(writer)) return done();
+  request.mount().client.CallMetadata(
+      RecordAccessRequest{request.BuildContext(), handle->id, writer.first, /*is_write=*/true},
+      request.options(),
+      [request, handle, writer, done = std::move(done)](const Result<EmptyReply>& reply) mutable {
+        if (reply) handle->reported_writers.insert(writer);
+        const std::optional<FileAttributes> latest = request.mount().files.FindKernelAttributes(handle->id);
+        const uint32_t mode = handle->file->GetAttributes().mode | (latest ? latest->mode : 0);
+        // After a session expiry the leader checks the writer's own permission, until the write's reopen.
+        if (reply ||
+            (reply.error().code == ErrorCode::kPermissionDenied && (mode & (S_ISUID | S_ISGID)) == 0))
+          return done();
+        request.ReplyError(ConvertToErrno(reply.error().code));
       });
 }
 

@@ -2,6 +2,8 @@
 
 #include <linux/fuse.h>
 
+#include <algorithm>
+
 #include "fuse/request_gate.h"
 
 namespace fairfs {
@@ -63,6 +65,8 @@ void InodeLockTracker::RecordRequest(std::string_view request) {
     RemoveReply(own->second);
   const std::vector<uint64_t> locks = ListHeldLocks(request);
   for (const uint64_t lock : locks) RemoveReply(lock);
+  if (header.opcode == FUSE_FLUSH)
+    RecordFlush(header.nodeid, ReadFuseStruct<fuse_flush_in>(request, sizeof(header)).fh);
   const bool is_creation = header.opcode == FUSE_CREATE || header.opcode == FUSE_MKNOD;
   const bool is_truncation = IsPartOfTruncation(request);
   if (is_truncation) truncated_files_.insert(header.nodeid);
@@ -80,8 +84,19 @@ void InodeLockTracker::RecordReply(uint64_t unique, int error, std::string_view 
                     {.file = request.lock, .thread_id = request.thread_id, .is_truncation = true});
   }
   if (error != 0) return;
-  AddReply(request.lock, {request.is_creation ? ReadFuseStruct<fuse_entry_out>(body).nodeid : request.lock,
-                          request.thread_id});
+  Reply reply{request.is_creation ? ReadFuseStruct<fuse_entry_out>(body).nodeid : request.lock,
+              request.thread_id};
+  if (request.is_creation && body.size() >= sizeof(fuse_entry_out) + sizeof(fuse_open_out))
+    reply.created_handle = ReadFuseStruct<fuse_open_out>(body, sizeof(fuse_entry_out)).fh;
+  AddReply(request.lock, std::move(reply));
+}
+
+void InodeLockTracker::RecordFlush(uint64_t file, uint64_t handle) {
+  const auto locks = locks_by_file_.find(file);
+  if (locks == locks_by_file_.end() || handle == 0) return;
+  const auto lock = std::ranges::find(locks->second, handle,
+                                      [this](uint64_t node) { return replies_.at(node).created_handle; });
+  if (lock != locks->second.end()) RemoveReply(*lock);
 }
 
 void InodeLockTracker::AddReply(uint64_t lock, Reply reply) {

@@ -59,6 +59,7 @@ class InodeLockTracker {
     uint32_t thread_id = 0;
     bool is_link_removal = false;
     bool is_truncation = false;
+    uint64_t created_handle = 0;  // Of a create. Its flush shows that the call has returned.
     uint64_t number = 0;
     std::vector<Task> waiters;
   };
@@ -72,6 +73,7 @@ class InodeLockTracker {
 
   void AddReply(uint64_t lock, Reply reply);
   void RemoveReply(uint64_t lock);
+  void RecordFlush(uint64_t file, uint64_t handle);
 
   const std::function<void(uint64_t, Task)> wait_for_lock_;
   absl::flat_hash_map<uint64_t, Request> requests_;  // By unique id.

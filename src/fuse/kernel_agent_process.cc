@@ -167,6 +167,8 @@ class AgentProcess {
   static int64_t CallInMount(const MountRoot& root, const std::string& path, Call call) {
     if (root.clone) return call(root.clone.get(), path);
     if (root.directory.empty()) {
+      if (const FileDescriptor directory = OpenRootOfConnection(kAgentDeviceDescriptor))
+        return call(directory.get(), path);
       for (const uint32_t process_id : root.opener_ids) {
         if (const FileDescriptor directory = OpenDetachedRoot(process_id, root.device_number))
           return call(directory.get(), path);

@@ -543,8 +543,10 @@ FileAttributes KernelFile::AdjustAttributes(uint32_t thread_id, FileAttributes a
 void KernelFile::PrepareAttributeReply(uint32_t thread_id, const CallOptions& options, uint64_t size,
                                        bool is_seek, Task send_reply) {
   size_.RecordRequest(thread_id);
+  ++waiting_attribute_reply_count_;
   Task finish = [this, self = shared_from_this(), thread_id, size, is_seek,
                  send_reply = std::move(send_reply)]() mutable {
+    --waiting_attribute_reply_count_;
     if (is_seek) size_.RecordAccess(thread_id);
     // Without a lease, lseek can only rely on the kernel to apply the reply. The next step undoes that.
     if (is_seek && IsUnbounded()) {

@@ -22,6 +22,10 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   const std::vector<std::shared_ptr<MountHandle>>& handles() const { return handles_; }
   Executor& executor() const { return context_.executor; }
   size_t CountWritableHandles() const;
+  // Whether a call that holds an inode's lock may be waiting for this object. An open holds none.
+  bool MayDelayLockHolder() const {
+    return waiting_open_count_ != handles_.size() || waiting_attribute_reply_count_ != 0;
+  }
   // Returns a handle through which the file may have a writable mapping, or null.
   std::shared_ptr<MountHandle> FindMappableHandle() const;
   // `grant_number` is that of a kContents lease, or zero. The open may be answered once `done` has run,
@@ -280,6 +284,7 @@ class KernelFile final : public std::enable_shared_from_this<KernelFile>,
   std::vector<std::pair<CallOptions, Task>> exact_waiters_;
   std::vector<Task> step_waiters_;  // Wait until no step is needed, or the next one ends.
   std::vector<Task> current_step_waiters_;
+  uint32_t waiting_attribute_reply_count_ = 0;
   uint32_t waiting_open_count_ = 0;  // Among the waiters of steps.
   TimePoint open_time_;              // Of the last of those.
   uint32_t seeking_thread_id_ = 0;   // Of the last lseek.

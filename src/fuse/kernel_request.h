@@ -8,6 +8,7 @@
 #include "fuse/direct_read_limiter.h"
 #include "fuse/directory_read_ahead.h"
 #include "fuse/directory_tracker.h"
+#include "fuse/inherited_locks.h"
 #include "fuse/kernel_channel.h"
 #include "fuse/open_file_table.h"
 #include "fuse/path_walk.h"
@@ -34,6 +35,7 @@ struct MountState {
   DirectReadLimiter direct_reads{loop};
   ProcessInspector inspector{loop};
   PathWalkTable walks{loop};
+  InheritedLocks inherited_locks;
   DeadlineMonitor deadlines{loop};
   uint64_t kernel_request_count = 0;
 };
@@ -108,8 +110,8 @@ void SyncLastWriter(const KernelRequest& request, FileId file, Task done);
 // If the first writer of `handle` is another program than its opener, as after a shell's redirection, this
 // charges the later requests to that program's job.
 void AdoptWriterJob(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle);
-// A handle that root has opened keeps the set-id bits, so this clears them before another user's write. Runs
-// `done` unless it has replied with an error.
+// A handle that root has opened keeps the set-id bits, so this clears them before another user's write. The
+// leader then also keeps others from setting them. Runs `done` unless it has replied with an error.
 void ClearSetIdBitsForWriter(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle,
                              Task done);
 // Turns the write-behind of `handle` off if the writing process has done so, and then runs `done`.

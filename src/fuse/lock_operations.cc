@@ -165,7 +165,8 @@ void SetResolvedLock(const KernelRequest& request, const MountHandle& handle, co
                 ->lock_owners.insert_or_assign({lock.kind, lock.owner}, &handle)
                 .second;
   };
-  Callback<void> reply = [request, record_owner, wait](Result<void> result) {
+  Callback<void> reply = [request, &handle, record_owner, wait](Result<void> result) {
+    request.mount().inherited_locks.RecordHolder(handle);
     record_owner();  // Another thread's close may have removed it during the wait.
     const bool is_interrupted = !result && request.options().cancellation->IsCancelled() &&
                                 (wait || result.error().code != ErrorCode::kWouldBlock);

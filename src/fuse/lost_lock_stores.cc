@@ -30,8 +30,10 @@ void LostLockStores::Reject(const LockFilter& is_released) {
   };
   std::set<uint32_t> uids;
   for (const std::shared_ptr<MountHandle>& holder : files_.FindKernelFile(file_)->handles()) {
-    if (!holder->file->AreLocksCurrent() && holder->file->HasLock(is_lost))
+    if (!holder->file->AreLocksCurrent() && holder->file->HasLock(is_lost)) {
       uids.insert(holder->opener.second);
+      uids.insert(holder->file->GetDependentUids().begin(), holder->file->GetDependentUids().end());
+    }
   }
   for (const uint32_t uid : uids) RejectStoresOfUser(uid);
 }

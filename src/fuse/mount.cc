@@ -2,13 +2,16 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <linux/fuse.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
+#include <sys/xattr.h>
 
 #include <climits>
 #include <deque>
 #include <filesystem>
+#include <future>
 #include <thread>
 
 #include "cluster/process.h"
@@ -17,6 +20,7 @@
 #include "fuse/kernel_request.h"
 #include "fuse/mount_restarter.h"
 #include "fuse/mount_table.h"
+#include "protocol/timings.h"
 #include "rpc/blocking_call.h"
 #include "rpc/stop_signals.h"
 #include "security/process_identity.h"
@@ -24,6 +28,8 @@
 namespace fairfs {
 namespace {
 
+// The kernel requires CAP_SYS_ADMIN for this namespace, and checks no permission of the inode.
+constexpr std::string_view kAbortAttribute = "trusted.fairfs.abort";
 constexpr Duration kConnectTimeout = 15s;
 constexpr Duration kSessionCloseTimeout = 2s;
 // For the buffered writes that remain when the mount ends. Those of open descriptors remain only if it was
@@ -173,6 +179,33 @@ Result<void> FlushBufferedWrites(MountState& state) {
   return **flushed;
 }
 
+// No notification drops the kernel's pages after an abort of the connection, so the mount must end first. The
+// request needs no server. The abort ends the call if the mount is paused, whose agent has then dropped the
+// pages.
+void AnnounceAbort(const std::string& directory) {
+  std::packaged_task<void()> call([directory] { getxattr(directory.c_str(), kAbortAttribute.data(), nullptr, 0); });
+  const std::future<void> end = call.get_future();
+  std::thread(std::move(call)).detach();
+  end.wait_for(kLeaseExpiryTime);
+}
+
+bool IsAbortAnnouncement(std::string_view request) {
+  const auto header = ReadFuseStruct<fuse_in_header>(request);
+  if (header.opcode != FUSE_GETXATTR || header.nodeid != FUSE_ROOT_ID) return false;
+  const std::string_view name = request.substr(sizeof(header) + sizeof(fuse_getxattr_in));
+  return name.substr(0, name.find('\0')) == kAbortAttribute;
+}
+
+// The agent must be refusing the kernel's requests, so that it reads no page again.
+void DropAllPages(MountState& state) {
+  const auto is_dropped = std::make_shared<bool>(false);
+  state.agent.Send({.kind = AgentCommand::Kind::kExpire}, [is_dropped, &loop = state.loop](int64_t) {
+    *is_dropped = true;
+    loop.Stop();
+  });
+  while (!*is_dropped && state.agent.socket() >= 0) state.loop.Run();
+}
+
 }  // namespace
 
 Result<void> Unmount(const std::string& directory, UnmountMode mode) {
@@ -181,6 +214,7 @@ Result<void> Unmount(const std::string& directory, UnmountMode mode) {
         RunProgram({"fusermount3", mode == UnmountMode::kIfUnused ? "-u" : "-uz", "--", directory}));
     return {};
   }
+  if (mode == UnmountMode::kForced) AnnounceAbort(directory);
   const int flags =
       (mode == UnmountMode::kIfUnused ? 0 : MNT_DETACH) | (mode == UnmountMode::kForced ? MNT_FORCE : 0);
   if (umount2(directory.c_str(), flags) == 0) return {};
@@ -260,13 +294,20 @@ Result<void> RunMount(MountOptions options, std::unique_ptr<SavedMount> saved, T
     return started;
   }
   LeaseClient& leases = client.GetLeaseClient();
+  state.files.SetRevocationHandler([&state](FileId file) { state.directories.RecordNotice(file); });
   leases.StartCaching(state.files, is_resumed ? saved->session.lease_incarnation : 0);
   leases.SetCloseHandler([&state](const LeaseNotice& notice, NoticeCallback done) {
     HandleCloseNotice(state, notice, std::move(done));
   });
   MountRestarter restarter(state, options);
-  state.channel.Attach(session, *transport,
-                       [&](std::string_view request) { return restarter.HandleRequest(request); });
+  std::optional<uint64_t> abort_request;  // Its unique id.
+  state.channel.Attach(session, *transport, [&](std::string_view request) {
+    state.inherited_locks.RecordRequest(request);
+    if (!IsAbortAnnouncement(request)) return restarter.HandleRequest(request);
+    abort_request = ReadFuseStruct<fuse_in_header>(request).unique;
+    loop->Stop();
+    return true;
+  });
   if (is_resumed) restarter.Resume(*std::exchange(saved, nullptr));
   bool is_serving = true;
   TimePoint request_time;
@@ -298,7 +339,12 @@ Result<void> RunMount(MountOptions options, std::unique_ptr<SavedMount> saved, T
   if (const Result<void> dropped = state.agent.DropPagesAfterExit(fuse_session_fd(session), open_nodes);
       !dropped)
     spdlog::error("the pages of open files may become stale: {}", dropped.error().message);
-  UnmountSession(session, options.directory, device_number, is_resumed);
+  if (abort_request) {
+    DropAllPages(state);
+    state.channel.SendRawReply(*abort_request, BuildFuseMessage(fuse_getxattr_out{}));
+  } else {
+    UnmountSession(session, options.directory, device_number, is_resumed);
+  }
   state.read_cache.Clear();
   Result<void> flushed = FlushBufferedWrites(state);
   // The kernel does not wait for the last handles to close. With the servers down the session expires

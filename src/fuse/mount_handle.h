@@ -25,15 +25,16 @@ struct MountHandle : std::enable_shared_from_this<MountHandle> {
   bool is_executing = false;
   // It has O_DIRECT and lacks FOPEN_DIRECT_IO. If fcntl clears O_DIRECT, its calls use the kernel's pages.
   bool uses_generic_io = false;
-  bool has_ring_poll = false;            // io_uring has used it.
-  bool has_cleared_set_id_bits = false;  // See ClearSetIdBitsForWriter.
+  bool has_ring_poll = false;  // io_uring has used it.
+  // The leader's handle ids and the uids of ClearSetIdBitsForWriter since the last change of the permissions.
+  std::set<std::pair<HandleId, uint32_t>> reported_writers;
   bool may_lock_untraced =
       false;  // The mount cannot read l_whence from its opener, so the size must be current.
   bool has_write_behind = false;
   // That of the file at some time after the failure of a buffered write. Absent if it is unknown.
   std::optional<uint64_t> zero_truncation_count;
   bool is_error_reported = false;           // An fsync of the file has reported its failed buffered write.
-  std::set<std::string> inspected_writers;  // From IdentifyProgram. Their FAIRFS_WRITE_BEHIND is applied.
+  std::set<std::string> inspected_writers;  // From IdentifyProgramRun. Their setting is applied.
   uint32_t writing_thread_id = 0;           // Of the last write, or zero.
   // It has written beside another client with flags that the mount cannot read. Only an unbounded size shows
   // which of such writes are appends.

@@ -141,7 +141,8 @@ SavedMount MountRestarter::SaveMount() const {
                    .kernel_request_count = mount_.kernel_request_count,
                    .is_detached = options_.is_detached,
                    .device_number = mount_.agent.device_number(),
-                   .kernel_traits = mount_.agent.traits()};
+                   .kernel_traits = mount_.agent.traits(),
+                   .tracked_attributes = mount_.directories.ListAttributes()};
   mount_.files.Save(saved);
   return saved;
 }
@@ -173,9 +174,13 @@ void MountRestarter::Resume(const SavedMount& saved) {
   mount_.kernel_request_count = saved.kernel_request_count;
   for (const SavedDirectoryName& name : saved.directory_names)
     mount_.directories.RecordName({name.parent, name.name}, name.directory);
+  for (const FileAttributes& attributes : saved.tracked_attributes)
+    mount_.directories.RecordAttributes(attributes);
   for (const SavedFile& file : saved.files)
     mount_.inode_locks.RecordLockedReply(file.attributes.inode, /*thread_id=*/0);
   mount_.files.Restore(saved);
+  for (const std::shared_ptr<MountHandle>& handle : mount_.files.ListHandles())
+    mount_.inherited_locks.RecordHolder(*handle);
   mount_.agent.RetirePredecessor(FileDescriptor(saved.agent_socket));
   mount_.channel.Resume(saved.init_request, saved.held_requests);
   mount_.loop.Post([this] { mount_.channel.OpenGate(); });

@@ -125,6 +125,16 @@ FileDescriptor CloneMount(const std::string& directory, dev_t device_number) {
   return root;
 }
 
+FileDescriptor OpenRootOfConnection(int device) {
+  const FileDescriptor context(static_cast<int>(syscall(__NR_fsopen, "fuse", FSOPEN_CLOEXEC)));
+  if (!context ||
+      syscall(__NR_fsconfig, context.get(), FSCONFIG_SET_STRING, "fd", std::to_string(device).c_str(), 0) !=
+          0 ||
+      syscall(__NR_fsconfig, context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0)
+    return {};
+  return FileDescriptor(static_cast<int>(syscall(__NR_fsmount, context.get(), FSMOUNT_CLOEXEC, 0)));
+}
+
 FileDescriptor OpenDetachedRoot(uint32_t process_id, dev_t device_number) {
   const std::filesystem::path process_directory = "/proc/" + std::to_string(process_id);
   FileDescriptor root = OpenTopmostAncestor(process_directory / "cwd", device_number);

@@ -39,5 +39,8 @@ FileDescriptor CloneMount(const std::string& directory, dev_t device_number);
 FileDescriptor OpenDetachedRoot(uint32_t process_id, dev_t device_number);
 // Returns an O_PATH descriptor of `inode` if the thread has that file open, or else no descriptor.
 FileDescriptor FindOpenFile(uint32_t thread_id, dev_t device_number, uint64_t inode);
+// Returns the root of a new, detached mount of the file system whose connection is `device`. Needs root and
+// Linux 5.14, and otherwise returns no descriptor.
+FileDescriptor OpenRootOfConnection(int device);
 
 }  // namespace fairfs

@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "fuse/caller_credentials.h"
 #include "fuse/kernel_request.h"
 
 namespace fairfs {
@@ -72,15 +73,24 @@ void MakeEntry(fuse_req_t raw_request, NodeId parent, const PathReference& name,
   const KernelRequest request(raw_request);
   // If the name exists, the caller's next lookup must not find it cached as missing.
   request.mount().metadata.Erase(name.base);
-  request.CallMetadata(std::move(change),
-                       [parent, name](const KernelRequest& self, const FileAttributes& attributes) {
-                         NodeId node = attributes.inode;
-                         if (attributes.type == FileType::kDirectory) {
-                           self.mount().directories.RecordName(name, FileId{attributes.inode});
-                           if (parent != name.base.value) node |= AllocateAliasBits(self.mount());
-                         }
-                         ReplyNode(self, node, attributes, 0s, /*is_new_entry=*/true);
-                       });
+  change.context = request.BuildContext();
+  if constexpr (std::is_same_v<Request, LinkRequest>) {
+    // The table lacks the attribute replies for an alias.
+    if (const NodeId node = request.mount().channel.GetCurrentNode(); node == change.source.base.value)
+      AddGroupProvedByLink(change.context.credentials,
+                           request.mount().files.sizes().ListPossiblePermissions(node));
+  }
+  request.mount().client.CallMetadata(
+      std::move(change), request.options(),
+      request.MakeContinuation<FileAttributes>(
+          [parent, name](const KernelRequest& self, const FileAttributes& attributes) {
+            NodeId node = attributes.inode;
+            if (attributes.type == FileType::kDirectory) {
+              self.mount().directories.RecordName(name, FileId{attributes.inode});
+              if (parent != name.base.value) node |= AllocateAliasBits(self.mount());
+            }
+            ReplyNode(self, node, attributes, 0s, /*is_new_entry=*/true);
+          }));
 }
 
 // Finds the inode of a name, and pins it if the kernel is retrying. Starts again if the inode is deleted
@@ -180,15 +190,14 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
           self->request_.walk().RecordCreatedName(has_created_name ? self->name_.path : "");
           self->ReplyMovedDirectory(*needs_alias || has_created_name);
         },
-        [thread_id, name = name_.path, parent_name = mount.directories.GetRecordedName(name_.base),
-         needs_alias, is_created,
+        [thread_id, name = name_.path, needs_alias, is_created,
          may_be_repeated = detached_directory_ == FileId{} && request_.walk().MayBeRepeatedRename(name_),
          may_be_destination = request_.walk().FollowsRelocatedDirectory(),
          has_refused_alias = request_.walk().HasRefusedAlias()] {
           const NameOccurrences occurrences =
               may_be_repeated ? FindNameInRenameCall(thread_id, name) : NameOccurrences();
           *needs_alias = occurrences.is_last && (!occurrences.is_ancestor || may_be_destination);
-          *is_created = !has_refused_alias && IsCreatingName(thread_id, parent_name, name);
+          *is_created = !has_refused_alias && IsCreatingName(thread_id, name);
         });
   }
 

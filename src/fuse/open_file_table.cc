@@ -6,6 +6,7 @@
 
 #include "common/codec.h"
 #include "common/concurrent_loop.h"
+#include "fuse/process_inspector.h"
 
 namespace fairfs {
 namespace {
@@ -66,6 +67,15 @@ std::shared_ptr<KernelFile> OpenFileTable::FindKernelFile(FileId file) {
   return state == nullptr ? nullptr : state->kernel;
 }
 
+void OpenFileTable::RecordSizeReply(FileId file, uint32_t thread_id) {
+  context_.GetSizeAccesses(file)->RecordReply(
+      thread_id, [this, file](Task done) { inode_locks_.WaitUntilApplied(file.value, std::move(done)); },
+      [this, file] {
+        const std::shared_ptr<KernelFile> kernel = FindKernelFile(file);
+        return kernel && kernel->MayDelayLockHolder();
+      });
+}
+
 void OpenFileTable::AddHandle(std::shared_ptr<MountHandle> handle, const FileAttributes& attributes,
                               uint64_t grant_number, ReportedSize reported_size, Task done) {
   const FileId file = handle->id;
@@ -101,6 +111,7 @@ void OpenFileTable::RemoveHandle(const MountHandle& handle) {
   KernelFile& kernel = *entry->second.kernel;
   const std::optional<uint64_t> applied_size = kernel.FindAppliedSize();
   kernel.RemoveHandle(handle);
+  if (!kernel.FindMappableHandle()) mappers_.RemoveFile(agent_.device(), entry->first);
   if (!kernel.handles().empty()) return;
   sizes_.RecordClose(entry->first.value, applied_size);
   if (kernel.IsUnbounded()) unbounded_files_[0].insert(entry->first);
@@ -184,7 +195,7 @@ void OpenFileTable::RecordPermissions(const FileAttributes& attributes) {
   if (permissions == nullptr || (*permissions && (*permissions)->values == values)) return;
   *permissions = std::make_shared<KernelPermissions>(KernelPermissions{values});
   if (const MountFile* state = Find(file)) {
-    for (const auto& handle : state->kernel->handles()) handle->has_cleared_set_id_bits = false;
+    for (const auto& handle : state->kernel->handles()) handle->reported_writers.clear();
   }
 }
 
@@ -258,6 +269,15 @@ std::optional<TimePoint> OpenFileTable::CheckForDroppedBuffer(uint32_t thread_id
   return previous_time;
 }
 
+void OpenFileTable::RegisterMappers(FileId file, uint32_t thread_id) {
+  const KernelFile& kernel = *files_.at(file).kernel;
+  if (!kernel.FindMappableHandle()) return;
+  if (thread_id != 0) mappers_.AddProcess(agent_.device(), file, ReadProcessId(thread_id));
+  for (const std::shared_ptr<MountHandle>& handle : kernel.handles()) {
+    if (handle->is_readable) mappers_.AddProcess(agent_.device(), file, handle->opener_process_id);
+  }
+}
+
 bool OpenFileTable::HasMappedPages() const {
   return context_.has_mapped_pages && std::ranges::any_of(files_, [](const auto& entry) {
            KernelFile& kernel = *entry.second.kernel;
@@ -322,6 +342,7 @@ void OpenFileTable::HandleNotice(const LeaseNotice& notice, NoticeCallback done)
     return ApplyPermissions(notice.file, [done = std::move(done)]() mutable { done(false); });
   }
   EvictUnlessLinked(notice.file);
+  if (revocation_handler_) revocation_handler_(notice.file);
   done(false);
 }
 

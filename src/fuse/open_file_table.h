@@ -11,6 +11,7 @@
 
 #include "fuse/agent_kernel_control.h"
 #include "fuse/kernel_file.h"
+#include "fuse/mapper_registry.h"
 #include "fuse/metadata_cache.h"
 
 namespace fairfs {
@@ -67,16 +68,14 @@ class OpenFileTable final : public LeaseCache {
   MountFile* Find(FileId file);
   std::shared_ptr<KernelFile> FindKernelFile(FileId file);
   // Call directly before a reply whose size the kernel applies whenever the thread next runs.
-  void RecordSizeReply(FileId file, uint32_t thread_id) {
-    context_.GetSizeAccesses(file)->RecordReply(thread_id, [&locks = inode_locks_, file](Task done) {
-      locks.WaitUntilApplied(file.value, std::move(done));
-    });
-  }
+  void RecordSizeReply(FileId file, uint32_t thread_id);
   const std::string& probe_directory() const { return control_.probe_directory(); }
 
   // For each reply to a direct read. The thread can have pinned its buffer at any time after its previous
   // read. Returns that time if pages of a writable mapping may have been dropped since.
   std::optional<TimePoint> CheckForDroppedBuffer(uint32_t thread_id);
+  // For each page read of the open `file`. See MapperRegistry. `thread_id` may be zero.
+  void RegisterMappers(FileId file, uint32_t thread_id);
   // Whether the kernel may have a page of a writable mapping.
   bool HasMappedPages() const;
 
@@ -127,6 +126,8 @@ class OpenFileTable final : public LeaseCache {
   // Keeps the kernel's pages, and the memory of all original pages, bounded.
   void RecordPageRead(size_t byte_count);
 
+  // `handler` runs for each notice that ends the lease of an inode.
+  void SetRevocationHandler(std::function<void(FileId)> handler) { revocation_handler_ = std::move(handler); }
   void HandleNotice(const LeaseNotice& notice, NoticeCallback done) override;
   void HandleRenewal(TimePoint expiry_time) override;
   void HandleExpiry(Task done) override;
@@ -154,6 +155,8 @@ class OpenFileTable final : public LeaseCache {
   MetadataCache& metadata_;
   KernelTimeouts timeouts_{context_.executor, control_};
   ReportedSizeTable sizes_;
+  MapperRegistry mappers_;
+  std::function<void(FileId)> revocation_handler_;
   std::map<FileId, MountFile> files_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<MountHandle>> handles_;  // By number.
   uint64_t last_handle_number_ = 0;

@@ -333,13 +333,15 @@ struct SharedMapping {
   uint64_t inode = 0;
 };
 
-// Returns the thread's writable shared mappings of files on `device_number`.
-std::vector<SharedMapping> ListSharedMappings(uint32_t thread_id, dev_t device_number) {
+// Returns the thread's writable shared mappings of files on `device_number`, or with `is_foreign` on the
+// other file systems that have no block device.
+std::vector<SharedMapping> ListSharedMappings(uint32_t thread_id, dev_t device_number,
+                                              bool is_foreign = false) {
   const std::string device = fmt::format("{:02x}:{:02x}", major(device_number), minor(device_number));
   std::vector<SharedMapping> mappings;
   std::ifstream maps(fmt::format("/proc/{}/maps", thread_id));
   for (std::string line; std::getline(maps, line);) {
-    if (line.find(device) == std::string::npos) continue;
+    if (line.find(is_foreign ? "s " : device) == std::string::npos) continue;
     std::istringstream fields(line);
     SharedMapping mapping;
     char separator = 0;
@@ -347,10 +349,23 @@ std::vector<SharedMapping> ListSharedMappings(uint32_t thread_id, dev_t device_n
     std::string mapped_device;
     fields >> std::hex >> mapping.begin >> separator >> mapping.end >> permissions >> mapping.file_offset >>
         mapped_device >> std::dec >> mapping.inode;
-    if (fields && mapped_device == device && permissions.ends_with('s') && permissions[1] == 'w')
+    if (fields && mapped_device.starts_with("00:") && (mapped_device != device) == is_foreign &&
+        permissions.ends_with('s') && permissions[1] == 'w')
       mappings.push_back(mapping);
   }
   return mappings;
+}
+
+// `bytes` must lie within one page. The copy pins that too, so it is repeated if a drop has discarded it.
+bool StoreInProcessPage(uint32_t thread_id, uint64_t address, std::string_view bytes) {
+  constexpr int kMaxAttemptCount = 100;
+  const iovec local{const_cast<char*>(bytes.data()), bytes.size()};
+  const iovec remote{std::bit_cast<void*>(address), bytes.size()};
+  for (int count = 0; count < kMaxAttemptCount; ++count) {
+    if (process_vm_writev(static_cast<pid_t>(thread_id), &local, 1, &remote, 1, 0) < 0) return false;
+    if (std::ranges::equal(ReadProcessArray<char>(thread_id, address, bytes.size()), bytes)) return true;
+  }
+  return false;
 }
 
 void AddMappedRanges(const std::vector<BufferPart>& parts, const std::vector<SharedMapping>& mappings,
@@ -446,6 +461,35 @@ Result<MappedBuffer> FindMappedReadBuffer(uint32_t thread_id, dev_t device_numbe
   return buffer;
 }
 
+bool FillForeignReadBuffer(uint32_t thread_id, dev_t device_number, uint64_t source_inode, uint64_t offset,
+                           std::string_view data) {
+  const std::vector<SharedMapping> mappings =
+      ListSharedMappings(thread_id, device_number, /*is_foreign=*/true);
+  if (mappings.empty()) return true;
+  const Result<SystemCall> call = WaitForSystemCall(thread_id);
+  if (!call) return true;
+  std::vector<BufferPart> parts;
+  for (const Transfer& read : ListCallTransfers(thread_id, *call, /*is_write=*/false)) {
+    std::vector<BufferPart> found = FindBufferParts(thread_id, read, source_inode, offset, data.size());
+    if (found.empty()) continue;
+    if (!parts.empty()) return true;  // Another read of one io_submit may already have its data.
+    parts = std::move(found);
+  }
+  std::vector<MappedRange> ranges;
+  AddMappedRanges(parts, mappings, ranges);
+  const auto page_size = static_cast<uint64_t>(getpagesize());
+  for (const MappedRange& range : ranges) {
+    for (uint64_t index = 0; index < range.length;) {
+      const uint64_t length = std::min(range.length - index, page_size - (range.address + index) % page_size);
+      if (!StoreInProcessPage(thread_id, range.address + index,
+                              data.substr(range.data_offset + index, length)))
+        return false;
+      index += length;
+    }
+  }
+  return true;
+}
+
 // The kernel pins a page for writing before it reads the source, which is unreadable here.
 bool DirtyProcessPages(uint32_t thread_id, uint64_t address, uint64_t length) {
   const auto page_size = static_cast<uint64_t>(getpagesize());
@@ -497,6 +541,7 @@ ProcessStatus ReadProcessStatus(uint32_t thread_id) {
   const std::string text = ReadProcessFile(std::to_string(thread_id), "status");
   ProcessStatus status;
   GetField(text, "\nTgid:") >> status.process_id;
+  GetField(text, "\nPPid:") >> status.parent_id;
   std::istringstream groups = GetField(text, "\nGroups:");
   for (uint32_t group = 0; groups >> group;) status.groups.push_back(group);
   uint32_t skipped_uid = 0;
@@ -519,6 +564,10 @@ uint32_t ReadProcessId(uint32_t thread_id) {
 std::string IdentifyProgram(uint32_t thread_id) {
   const ThreadFile& file = ReadThreadFile(thread_id, "comm");
   return file.contents.empty() ? "" : fmt::format("{} {}", file.inode, file.contents);
+}
+
+std::string IdentifyProgramRun(uint32_t thread_id) {
+  return IdentifyProgram(thread_id) + ReadProcessFile(std::to_string(thread_id), "auxv");
 }
 
 bool HasDiedOfSignal(uint32_t thread_id) {
@@ -665,19 +714,16 @@ NameOccurrences FindNameInRenameCall(uint32_t thread_id, std::string_view name) 
   return occurrences;
 }
 
-bool IsCreatingName(uint32_t thread_id, std::string_view parent_name, std::string_view name) {
+bool IsCreatingName(uint32_t thread_id, std::string_view name) {
   const Result<SystemCall> call = WaitForSystemCall(thread_id);
   const std::optional<uint64_t> address = call ? FindCreatedPathAddress(*call) : std::nullopt;
   if (!address) return false;
   const std::vector<char> bytes = ReadProcessArray<char>(thread_id, *address, PATH_MAX);
   const auto end = std::ranges::find(bytes, '\0');
   if (end == bytes.end()) return false;
-  std::string path = "/" + std::string(bytes.begin(), end) + "/";
-  const auto are_slashes = [](char first, char second) { return first == '/' && second == '/'; };
-  path.erase(std::unique(path.begin(), path.end(), are_slashes), path.end());
-  const size_t index = path.find(fmt::format("/{}/", name));
-  return index != std::string::npos && (index + name.size() + 2 == path.size() ||
-                                        path.ends_with(fmt::format("/{}/{}/", parent_name, name)));
+  std::string path = "/" + std::string(bytes.begin(), end);
+  while (path.ends_with('/')) path.pop_back();
+  return path.ends_with(fmt::format("/{}", name));
 }
 
 Result<bool> IsInInodeLockingCall(uint32_t thread_id) {

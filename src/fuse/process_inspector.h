@@ -17,6 +17,7 @@ namespace fairfs {
 
 struct ProcessStatus {
   uint32_t process_id = 0;  // The thread group; 0 if the thread is gone or in another pid namespace.
+  uint32_t parent_id = 0;
   std::vector<uint32_t> groups;
   uint32_t file_system_uid = 0;
   uint64_t effective_capabilities = 0;
@@ -31,6 +32,9 @@ uint32_t ReadProcessId(uint32_t thread_id);
 // Returns a key that differs for a later thread with that id, and after the exec of a program with another
 // name. Does not block on the process, as the files that identify an exec exactly would. Empty if it is gone.
 std::string IdentifyProgram(uint32_t thread_id);
+// Adds a key for the exec to that of IdentifyProgram, if the thread is traceable and has random addresses.
+// The thread must be waiting for a reply outside an exec.
+std::string IdentifyProgramRun(uint32_t thread_id);
 // Returns whether an exiting thread is known to have been terminated by a signal.
 bool HasDiedOfSignal(uint32_t thread_id);
 
@@ -104,8 +108,7 @@ NameOccurrences FindNameInRenameCall(uint32_t thread_id, std::string_view name);
 bool IsInEntryCreatingCall(uint32_t thread_id);
 // Returns whether the thread waits in mkdir, mknod, symlink or link, and `name` is the last component of the
 // new path. Waits for the memory map of the process.
-// If `name` is also an earlier component, the last one must follow `parent_name`.
-bool IsCreatingName(uint32_t thread_id, std::string_view parent_name, std::string_view name);
+bool IsCreatingName(uint32_t thread_id, std::string_view name);
 // Returns whether the thread waits in a call that checks a file's permissions, if at all, under the lock of
 // its inode. Fails as ReadWriteCall does.
 Result<bool> IsInInodeLockingCall(uint32_t thread_id);
@@ -143,6 +146,12 @@ struct MappedBuffer {
 // one has such parts. Waits for the memory map of the process.
 Result<MappedBuffer> FindMappedReadBuffer(uint32_t thread_id, dev_t device_number, uint64_t source_inode,
                                           uint64_t offset, uint64_t length);
+
+// For the read of `source_inode` in which the thread waits, stores those parts of `data` that go to writable
+// shared mappings of file systems without a block device, other than `device_number`. Returns false if one
+// cannot be stored. Does nothing unless the system call shows the read. Waits for the page faults.
+bool FillForeignReadBuffer(uint32_t thread_id, dev_t device_number, uint64_t source_inode, uint64_t offset,
+                           std::string_view data);
 
 // Returns false if the process is known to have no shared mapping of `inode` on `device_number`. Waits for
 // the memory map of the process.

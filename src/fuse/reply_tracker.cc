@@ -18,10 +18,16 @@ bool HasAppliedReply(uint32_t thread_id, std::optional<Duration>& first_cpu_time
   return !cpu_time || *cpu_time - first_cpu_time.value_or(0s) > kMaxApplyCpuTime;
 }
 
-void ReplyTracker::RecordReply(uint32_t thread_id, std::function<void(Task)> wait_for_lock) {
+void ReplyTracker::RecordReply(uint32_t thread_id, std::function<void(Task)> wait_for_lock,
+                               std::function<bool()> may_delay_lock_holder) {
   last_reply_time_ = executor_.GetTime();
   const bool is_locked = wait_for_lock != nullptr;
-  if (!replies_.insert_or_assign(thread_id, Reply{last_reply_time_, std::move(wait_for_lock)}).second) return;
+  if (!is_locked && HasLockedReplyOfUnknownThread(thread_id)) return;
+  if (!replies_
+           .insert_or_assign(
+               thread_id, Reply{last_reply_time_, std::move(wait_for_lock), std::move(may_delay_lock_holder)})
+           .second)
+    return;
   if (is_locked && replies_.size() > kMaxUncheckedReplyCount) {
     auto own_reply = replies_.extract(thread_id);
     ForgetAppliedReplies();
@@ -32,6 +38,11 @@ void ReplyTracker::RecordReply(uint32_t thread_id, std::function<void(Task)> wai
   });
 }
 
+bool ReplyTracker::HasLockedReplyOfUnknownThread(uint32_t thread_id) const {
+  const auto entry = thread_id == 0 ? replies_.find(thread_id) : replies_.end();
+  return entry != replies_.end() && entry->second.wait_for_lock;
+}
+
 bool ReplyTracker::IsLockedReplyApplied(uint32_t thread_id, Reply& reply) const {
   if (!reply.has_released_lock) {
     reply.has_released_lock = std::make_shared<bool>(false);
@@ -39,7 +50,10 @@ bool ReplyTracker::IsLockedReplyApplied(uint32_t thread_id, Reply& reply) const 
   }
   if (*reply.has_released_lock) return true;
   // A thread in another PID namespace has no readable state.
-  if (thread_id == 0) return executor_.GetTime() - reply.time > kMaxReplyDelay;
+  if (thread_id == 0) {
+    return executor_.GetTime() - reply.time > kMaxReplyDelay &&
+           (!reply.may_delay_lock_holder || reply.may_delay_lock_holder());
+  }
   return HasAppliedReply(thread_id, reply.cpu_time);
 }
 

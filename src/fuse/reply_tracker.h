@@ -28,10 +28,15 @@ class ReplyTracker : public std::enable_shared_from_this<ReplyTracker> {
   // The reply must be sent in the same task. If the kernel applies it whatever has happened since the
   // request, `wait_for_lock` must be InodeLockTracker::WaitUntilApplied, which then replaces kMaxReplyDelay.
   // The thread's state still counts, because the lock's next holder may wait for the caller of
-  // WaitUntilApplied.
-  void RecordReply(uint32_t thread_id, std::function<void(Task)> wait_for_lock = nullptr);
-  // The thread has sent another request, so it has applied the last reply.
-  void RecordRequest(uint32_t thread_id) { replies_.erase(thread_id); }
+  // WaitUntilApplied. Thread id 0 has no state, so kMaxReplyDelay applies to it while `may_delay_lock_holder`
+  // is null or returns true.
+  void RecordReply(uint32_t thread_id, std::function<void(Task)> wait_for_lock = nullptr,
+                   std::function<bool()> may_delay_lock_holder = nullptr);
+  // The thread has sent another request, so it has applied the last reply. All threads outside the mount's
+  // PID namespace share the id 0.
+  void RecordRequest(uint32_t thread_id) {
+    if (!HasLockedReplyOfUnknownThread(thread_id)) replies_.erase(thread_id);
+  }
   bool IsEmpty() const { return replies_.empty(); }
   TimePoint last_reply_time() const { return last_reply_time_; }
   // Returns whether no remaining reply would delay WaitUntilApplied.
@@ -43,10 +48,12 @@ class ReplyTracker : public std::enable_shared_from_this<ReplyTracker> {
   struct Reply {
     TimePoint time;
     std::function<void(Task)> wait_for_lock;
+    std::function<bool()> may_delay_lock_holder;
     std::shared_ptr<bool> has_released_lock;  // Null until that wait starts.
     std::optional<Duration> cpu_time;         // Of the thread, at the first check.
   };
 
+  bool HasLockedReplyOfUnknownThread(uint32_t thread_id) const;
   bool IsLockedReplyApplied(uint32_t thread_id, Reply& reply) const;
 
   Executor& executor_;

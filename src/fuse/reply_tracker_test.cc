@@ -22,5 +22,26 @@ TEST(ReplyTrackerTest, LockedReplyOfAnUnknownThreadIsAppliedOnceItsLockIsFree) {
   EXPECT_TRUE(is_applied);
 }
 
+TEST(ReplyTrackerTest, OtherUnknownThreadDoesNotEndTheWaitForALockedReply) {
+  ManualExecutor executor;
+  const auto replies = std::make_shared<ReplyTracker>(executor);
+  replies->RecordReply(/*thread_id=*/0, [](Task) {});
+  replies->RecordRequest(/*thread_id=*/0);
+  EXPECT_FALSE(replies->ForgetAppliedReplies());
+  replies->RecordReply(/*thread_id=*/0);
+  EXPECT_FALSE(replies->ForgetAppliedReplies());
+}
+
+TEST(ReplyTrackerTest, LockedReplyOfAnUnknownThreadTimesOutOnlyIfTheLockHolderMayBeWaiting) {
+  ManualExecutor executor;
+  const auto replies = std::make_shared<ReplyTracker>(executor);
+  bool may_delay_lock_holder = false;
+  replies->RecordReply(/*thread_id=*/0, [](Task) {}, [&] { return may_delay_lock_holder; });
+  executor.RunFor(1min);
+  EXPECT_FALSE(replies->ForgetAppliedReplies());
+  may_delay_lock_holder = true;
+  EXPECT_TRUE(replies->ForgetAppliedReplies());
+}
+
 }  // namespace
 }  // namespace fairfs

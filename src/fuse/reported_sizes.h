@@ -1,13 +1,16 @@
-// The sizes that the kernel has got for each regular file that it knows.
+// The sizes and permissions that the kernel has got for each inode that it knows.
 //
 // The kernel discards some replies without a message. But if all have had the same size, it has that one, and
 // an open needs no probe.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <array>
 #include <optional>
+#include <span>
 
 #include "fairfs/types.h"
 
@@ -32,33 +35,45 @@ class ReportedSizeTable {
 
   // For each reply that gives the kernel a reference to the inode.
   void RecordEntryReply(uint64_t node, const FileAttributes& attributes) {
-    if (attributes.type != FileType::kRegular) return;
     const auto [entry, is_new] = inodes_.try_emplace(node);
     Inode& inode = entry->second;
     ++inode.reference_count;
     if (is_new && !has_unknown_inodes_) {
       inode.size.only_size = attributes.size;
-      inode.only_permissions = GetPermissions(attributes);
+      inode.permissions = {GetPermissions(attributes)};
     }
     if (inode.size.only_size != attributes.size) inode.size.only_size.reset();
-    if (inode.only_permissions != GetPermissions(attributes)) inode.only_permissions.reset();
+    AddPermissions(inode, attributes);
   }
 
   // For each other reply with attributes.
   void RecordAttributes(uint64_t node, const FileAttributes& attributes) {
-    if (attributes.type != FileType::kRegular) return;
+    if (attributes.type != FileType::kRegular && !inodes_.contains(node)) return;
     Inode& inode = inodes_[node];
     inode.last_size = attributes.size;
     ReportedSize& size = inode.size;
     if (size.only_size != attributes.size) size.only_size.reset();
     if (attributes.is_size_exact) size.last_exact_size = attributes.size;
-    if (inode.only_permissions != GetPermissions(attributes)) inode.only_permissions.reset();
+    AddPermissions(inode, attributes);
   }
 
   // Whether all replies have had the permissions of `attributes`, so that the kernel has them.
   bool HasOnlyPermissions(const FileAttributes& attributes) const {
-    const auto entry = inodes_.find(attributes.inode);
-    return entry != inodes_.end() && entry->second.only_permissions == GetPermissions(attributes);
+    const std::span<const PermissionValues> permissions = ListPossiblePermissions(attributes.inode);
+    return permissions.size() == 1 && permissions.front() == GetPermissions(attributes);
+  }
+
+  // The kernel has one of these. Returns none if that is unknown.
+  std::span<const PermissionValues> ListPossiblePermissions(uint64_t node) const {
+    const auto entry = inodes_.find(node);
+    if (entry == inodes_.end()) return {};
+    return entry->second.permissions;
+  }
+
+  // For the reply to a setattr, after which the kernel discards the earlier replies other than a creation's.
+  void ReplacePermissions(uint64_t node, const FileAttributes& attributes) {
+    if (const auto entry = inodes_.find(node); entry != inodes_.end())
+      entry->second.permissions = {GetPermissions(attributes)};
   }
 
   // `applied_size` is the kernel's size at the last close, if that is known.
@@ -91,8 +106,16 @@ class ReportedSizeTable {
     uint64_t reference_count = 0;
     uint64_t last_size = 0;
     ReportedSize size;
-    std::optional<PermissionValues> only_permissions;
+    absl::InlinedVector<PermissionValues, 1> permissions;  // Empty if they are unknown.
   };
+
+  static void AddPermissions(Inode& inode, const FileAttributes& attributes) {
+    constexpr size_t kMaxPermissionCount = 8;
+    const PermissionValues values = GetPermissions(attributes);
+    if (inode.permissions.empty() || std::ranges::count(inode.permissions, values) != 0) return;
+    inode.permissions.push_back(values);
+    if (inode.permissions.size() > kMaxPermissionCount) inode.permissions.clear();
+  }
 
   absl::flat_hash_map<uint64_t, Inode> inodes_;
   bool has_unknown_inodes_ = false;

@@ -33,6 +33,7 @@ void OpenFileTable::Save(SavedMount& saved) const {
           .opener_thread_id = handle->opener.first,
           .has_hidden_write_flags = handle->has_hidden_write_flags,
           .append_end = handle->append_end};
+      std::ranges::copy(handle->file->GetDependentUids(), std::back_inserter(descriptor.dependent_uids));
       for (const auto& [owner, setter] : file.lock_owners) {
         if (setter == handle.get()) descriptor.lock_owners.push_back({owner.first, owner.second});
       }
@@ -56,6 +57,7 @@ void OpenFileTable::Save(SavedMount& saved) const {
 void OpenFileTable::Restore(const SavedMount& saved) {
   timeouts_.InheritTimeouts();
   sizes_.InheritInodes();
+  UnregisterAllMappers(agent_.device());
   control_.set_probe_directory(saved.probe_directory);
   last_handle_number_ = saved.last_handle_number;
   for (const UnreportedError& error : saved.unreported_errors) unreported_errors_.emplace(error.file, error);
@@ -90,6 +92,7 @@ void OpenFileTable::Restore(const SavedMount& saved) {
       handle->copy_limits = descriptor.copy_limits;
       handle->sync_error = descriptor.sync_error;
       handle->opener_process_id = descriptor.opener_process_id;
+      for (const uint32_t uid : descriptor.dependent_uids) handle->file->AddDependentUid(uid);
       for (const SavedLockOwner& owner : descriptor.lock_owners) {
         file.lock_owners[{owner.kind, owner.owner}] = handle.get();
         if (!descriptor.has_saved_locks) handle->file->RecoverLocks(owner.kind, owner.owner);
@@ -97,6 +100,7 @@ void OpenFileTable::Restore(const SavedMount& saved) {
     }
     file.kernel = std::make_shared<KernelFile>(context_, saved_file.attributes, ReportedSize());
     file.kernel->Restore(saved_file, std::move(handles));
+    if (saved_file.page_end != 0) RegisterMappers(id, /*thread_id=*/0);
   }
   // A held read may have a buffer whose pages were dropped before the restart.
   if (!saved.held_requests.empty()) context_.mapped_invalidation_time = context_.executor.GetTime();

@@ -46,6 +46,7 @@ struct SavedDescriptor {
   uint32_t opener_thread_id = 0;  // SavedHandle::caller has the uid.
   bool has_hidden_write_flags = false;
   std::optional<uint64_t> append_end;
+  std::vector<uint32_t> dependent_uids;  // See FileHandle::AddDependentUid.
 };
 
 struct SavedFile {
@@ -114,6 +115,7 @@ struct SavedMount {
   std::vector<UnreportedError> unreported_errors;
   std::optional<KernelTraits> kernel_traits;
   std::vector<SavedVersionLimit> version_limits;
+  std::vector<FileAttributes> tracked_attributes;  // See DirectoryTracker::ListAttributes.
 };
 
 }  // namespace fairfs

@@ -156,6 +156,10 @@ void ClearSetIdBits(const Credentials& credentials, Inode& inode) {
   mode &= ~(S_ISUID | (keeps_group_id ? 0 : S_ISGID));
 }
 
+void AddWriterUid(Inode& inode, uint32_t uid) {
+  inode.writer_uid = inode.writer_uid.value_or(uid) == uid ? uid : kAnyUid;
+}
+
 Result<EmptyReply> Execute(Operation& operation, const RecordAccessRequest& request) {
   const CallerCredentials& credentials = operation.credentials();
   const Result<HandleRecord> handle = LoadHandle(operation, request.file, request.handle);
@@ -171,8 +175,11 @@ Result<EmptyReply> Execute(Operation& operation, const RecordAccessRequest& requ
     if (request.extends_file) FAIRFS_RETURN_IF_ERROR(CheckQuota(operation.transaction, *inode, 1));
     const uint32_t old_mode = attributes.mode;
     if (credentials.uid != 0 && attributes.type == FileType::kRegular) ClearSetIdBits(credentials, *inode);
-    if (attributes.mode == old_mode) return EmptyReply();
-    attributes.change_time = now;
+    // The writer may have inherited root's descriptor.
+    const std::optional<uint32_t> old_writer_uid = inode->writer_uid;
+    if (credentials.uid != 0 && handle && handle->is_writable) AddWriterUid(*inode, credentials.uid);
+    if (attributes.mode == old_mode && inode->writer_uid == old_writer_uid) return EmptyReply();
+    if (attributes.mode != old_mode) attributes.change_time = now;
   } else {
     if (!IsAccessTimeStale(attributes, now)) return EmptyReply();
     attributes.access_time = now;

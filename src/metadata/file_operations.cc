@@ -110,8 +110,7 @@ void RecordWriterUid(Operation& operation, Inode& inode, bool may_write_unprepar
   const Credentials& credentials = operation.credentials();
   if (inode.writer_count == 0) inode.writer_uid.reset();
   if (credentials.uid == 0) return;
-  inode.writer_uid =
-      inode.writer_uid.value_or(credentials.uid) == credentials.uid ? credentials.uid : kAnyUid;
+  AddWriterUid(inode, credentials.uid);
   // Only a holder of the cluster key is trusted to send a RecordAccessRequest before it writes, and only for
   // the bits that the file had at its first open.
   if ((!operation.peer.IsTrusted() || may_write_unprepared) &&

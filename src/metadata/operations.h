@@ -30,6 +30,8 @@ Result<EmptyReply> Execute(Operation& operation, const RecordAccessRequest& requ
 // Clears the set-user-id bit, and the set-group-id bit if the file is group-executable or the caller could
 // not have set it.
 void ClearSetIdBits(const Credentials& credentials, Inode& inode);
+// See Inode::writer_uid.
+void AddWriterUid(Inode& inode, uint32_t uid);
 
 // scan_operations.cc
 Result<ScanReply> Execute(Operation& operation, const PreviewScanRequest& request);

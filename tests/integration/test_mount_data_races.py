@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import REPOSITORY, Cluster, KnownBugError, check_result, wait_until
+from conftest import BINARY, REPOSITORY, Cluster, KnownBugError, check_result, wait_until
 from mount_support import mount_cluster, open_as, pause_processes, run_shell, start_python
 from test_mount_kernel_size import get_cached_size
 
@@ -429,11 +429,8 @@ def map_locally(paths: list[Path]) -> None:
         (map_locally, 0),
         (open_remotely_for_writing, 0),
         (expire_lease, 0),
-        pytest.param(
-            map_locally,
-            1,
-            marks=pytest.mark.xfail(reason="LOSS8: another mount has the read", strict=False),
-        ),
+        (map_locally, 1),
+        (expire_lease, 1),
     ],
 )
 def test_read_into_mapping_reaches_file(
@@ -443,11 +440,34 @@ def test_read_into_mapping_reaches_file(
     source_index: int,
 ) -> None:
     """The kernel pins the pages of the buffer, and the data must reach the file even if they are dropped."""
+    data = read_into_dropped_mapping(cluster, mounts, use_file, mounts[source_index])
+    assert (data.count(b"n"), data.count(b"o")) == (8192, 8192)
+
+
+@pytest.mark.xfail(raises=KnownBugError, strict=False, reason="LOSS8: the source cannot find the buffer")
+@pytest.mark.skipif(os.geteuid() != 0, reason="drops a capability")
+def test_read_from_other_file_system_into_mapping_reaches_file(
+    cluster: Cluster, mounts: list[Path], tmp_path: Path
+) -> None:
+    """A mount that may not trace the reader behaves as any other file system."""
+    root = tmp_path / "mount"
+    root.mkdir()
+    command = ["setpriv", "--bounding-set", "-sys_ptrace", BINARY, "mount", root]
+    try:
+        subprocess.run(command, env=cluster.environment, check=True, timeout=120)
+        data = read_into_dropped_mapping(cluster, mounts, map_locally, root / mounts[0].name)
+    finally:
+        cluster.run("umount", "--force", root, check=False)
+    check_result(data.count(b"n"), 8192, is_known_bug=data == b"o" * 16384)
+
+
+def read_into_dropped_mapping(
+    cluster: Cluster, mounts: list[Path], use_file: Callable[[list[Path]], None], source_directory: Path
+) -> bytes:
+    """Return the mapped file's data after a read during which `use_file` has run."""
     (mounts[1] / "input").write_bytes(b"n" * 8192)
     (mounts[1] / "f").write_bytes(b"o" * 16384)
-    with open(mounts[0] / "f", "r+b") as file, open(
-        mounts[source_index] / "input", "rb", 0
-    ) as source:
+    with open(mounts[0] / "f", "r+b") as file, open(source_directory / "input", "rb", 0) as source:
         with mmap.mmap(file.fileno(), 16384) as mapping, memoryview(mapping) as view:
             assert mapping[:] == b"o" * 16384
             with ThreadPoolExecutor() as pool, pause_storage(cluster):
@@ -456,8 +476,7 @@ def test_read_into_mapping_reaches_file(
                 pool.submit(use_file, [root / "f" for root in mounts])
                 time.sleep(0.5)
             mapping.flush()
-    data = (mounts[1] / "f").read_bytes()
-    assert (data.count(b"n"), data.count(b"o")) == (8192, 8192)
+    return (mounts[1] / "f").read_bytes()
 
 
 def read_vectored(descriptor: int, view: memoryview) -> int:

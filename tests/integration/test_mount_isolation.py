@@ -72,6 +72,18 @@ def test_exported_variable_applies_to_redirection(
         assert writer.wait() == 0
 
 
+def test_exported_variable_applies_after_exec_of_same_program(cluster: Cluster, mounts: list[Path]) -> None:
+    os.setxattr(mounts[0], "user.fairfs.write_behind", b"1MiB")
+    script = 'exec > "$0"; echo header; FAIRFS_WRITE_BEHIND=0 exec bash -c "$1"'
+    command = ["bash", "-c", script, mounts[0] / "f", "printf r >&2; read -n 1; echo data; printf w >&2"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0) as writer:
+        assert writer.stderr.read(1) == b"r"
+        with pause_storage(cluster):
+            writer.stdin.write(b"g")
+            assert not select.select([writer.stderr], [], [], 1)[0]
+        assert writer.wait() == 0
+
+
 @pytest.mark.xfail(
     raises=KnownBugError, strict=True, reason="WRONG16: the buffer grant comes with the shell's open"
 )

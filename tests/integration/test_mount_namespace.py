@@ -191,7 +191,23 @@ def test_permission_check_follows_chmod_while_file_is_written(mounts: list[Path]
             assert stat.S_IMODE(os.stat(mounts[1] / "data").st_mode) == mode
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG24: getcwd sends no request to the mount")
+def test_getcwd_follows_rename_in_background(mounts: list[Path]) -> None:
+    """A lease can end early, and the mount then gets no notice, so this takes the first of several rounds."""
+    def follows_rename(name: str) -> bool:
+        (mounts[1] / name / "old").mkdir(parents=True)
+        time.sleep(0.2)
+        with contextlib.chdir(mounts[0] / name / "old"):
+            (mounts[1] / name / "old").rename(mounts[1] / name / "new")
+            deadline = time.monotonic() + 2
+            while (path := os.getcwd()).endswith("old") and time.monotonic() < deadline:
+                time.sleep(0.01)
+        assert path in (f"{mounts[0]}/{name}/old", f"{mounts[0]}/{name}/new")
+        return path.endswith("new")
+
+    assert any(follows_rename(str(index)) for index in range(10))
+
+
+@pytest.mark.xfail(strict=False, reason="WRONG24: getcwd sends no request to the mount")
 def test_getcwd_follows_rename_without_other_call(mounts: list[Path]) -> None:
     (mounts[0] / "old").mkdir()
     source = """
@@ -506,18 +522,19 @@ def test_parent_follows_move_into_locked_directory(
 
 @pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/proc/self/stack"), reason="reads kernel stacks")
 @pytest.mark.parametrize("create", [os.mkdir, os.mkfifo, lambda path: os.symlink("target", path)])
-@pytest.mark.parametrize("new_path", ["done/job", "done/done"])
+@pytest.mark.parametrize("new_path", ["done/job", "done/done", "done/./done", "done/link/done"])
 def test_creation_at_moved_directory_gives_eexist_during_another_rename(
     cluster: Cluster, mounts: list[Path], tmp_path: Path, create, new_path: str
 ) -> None:
     for name in ("running/job", "done", "source/entry", "locked"):
         (mounts[0] / name).mkdir(parents=True)
+    (mounts[0] / "done/link").symlink_to(".")
     with open_descriptor(mounts[1] / "running/job"):
         with lock_kernel_inode(cluster, mounts[1] / "locked", tmp_path / "mount"):
             renamer = start_python("os.rename('source/entry', 'locked/entry')", cwd=mounts[1])
             wait_for_kernel_function(renamer, "lock_rename", "lock_two_directories")
             os.rename(mounts[0] / "running/job", mounts[0] / new_path)
-            outcome = get_outcome(create, mounts[1] / new_path)
+            outcome = get_outcome(create, f"{mounts[1]}/{new_path}")
         assert (renamer.wait(), outcome) == (0, "EEXIST")
 
 

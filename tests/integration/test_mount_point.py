@@ -207,9 +207,6 @@ def test_file_grows_after_its_opener_has_left_the_unmounted_mount(
         assert count_sent_bytes_after_opener_has_left(root, mounts) == 1000
 
 
-@pytest.mark.xfail(
-    raises=KnownBugError, strict=False, reason="WRONG27: the agent may not open the caller's descriptor"
-)
 @pytest.mark.skipif(os.geteuid() != 0, reason="drops a capability")
 def test_untraceable_sendfile_succeeds_in_unmounted_mount(
     cluster: Cluster, mounts: list[Path], tmp_path: Path

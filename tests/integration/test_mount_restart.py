@@ -6,6 +6,7 @@ import os
 import resource
 import shutil
 import signal
+import stat
 import subprocess
 import sys
 import threading
@@ -67,6 +68,15 @@ def test_upgrade_keeps_descriptors_and_survives_bad_program(cluster: Cluster, tm
         os.kill(pid, signal.SIGTERM)
         wait_until(lambda: not list_processes(root))
         assert not os.path.ismount(root) and os.listdir(root) == []
+
+
+def test_removed_fifo_keeps_attributes_across_restart(mounts: list[Path]) -> None:
+    os.mkfifo(mounts[0] / "fifo", 0o600)
+    with open(mounts[0] / "fifo", "r+b", 0) as fifo:
+        os.unlink(mounts[0] / "fifo")
+        run_fairfs("remount", mounts[0].parent)
+        status = os.fstat(fifo.fileno())
+        assert (status.st_mode, status.st_nlink) == (stat.S_IFIFO | 0o600, 0)
 
 
 def test_unlinked_file_buffered_data_and_dirty_page_survive(mounts: list[Path]) -> None:

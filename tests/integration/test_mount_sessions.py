@@ -149,6 +149,19 @@ def test_lost_flock_fails_write_of_child_through_own_descriptor(
     assert (child.returncode, read_in_other_process(second)) == (1, b"new")
 
 
+def test_lost_flock_fails_write_of_child_of_another_user(descriptors_after_lock_loss):
+    locked, _ = descriptors_after_lock_loss["inherited"]
+    directory = Path(get_path(locked)).parent
+    (directory / "guarded").write_bytes(b"new")
+    (directory / "guarded").chmod(0o666)
+    child = subprocess.run(
+        ["dd", "of=guarded", "conv=notrunc"], input=b"bad", stderr=PIPE, cwd=directory, user=FIRST_UID - 1,
+        timeout=120, env=os.environ | {"LC_ALL": "C"},
+    )
+    assert "error writing 'guarded': Input/output error" in child.stderr.decode()
+    assert (directory / "guarded").read_bytes() == b"new"
+
+
 def test_command_of_flock_fails_only_if_its_lock_was_taken(start_cluster):
     cluster = start_cluster("--servers", 2)
     updates = {

@@ -92,6 +92,25 @@ def test_untraceable_rename_of_two_moved_directories(tmp_path: Path) -> None:
     check_result(outcome, "['entry']", is_known_bug=outcome == "ESTALE")
 
 
+@pytest.mark.xfail(
+    raises=KnownBugError, strict=False, reason="WRONG27: the agent may not open the caller's descriptor"
+)
+def test_untraceable_sendfile_succeeds_in_covered_mount(tmp_path: Path) -> None:
+    setup = """
+        import subprocess
+        covered_root = os.open(root, os.O_PATH)
+        subprocess.run(["mount", "--no-canonicalize", "-t", "tmpfs", "cover", root], check=True)"""
+    body = """
+        import ctypes
+        ctypes.CDLL(None).prctl(4, 0, 0, 0, 0)  # PR_SET_DUMPABLE
+        (shared_home / "f").write_bytes(bytes(1 << 20))
+        descriptor = os.open("home/f", os.O_RDONLY, dir_fd=covered_root)
+        (shared_home / "f").write_bytes(bytes(1000))
+        return os.sendfile(os.memfd_create("output"), descriptor, 0, 1 << 20)"""
+    outcome = run_as_mount_owner(body, tmp_path, setup)
+    check_result(outcome, "1000", is_known_bug=outcome == "EIO")
+
+
 def test_open_directory_is_listed_after_chmod(tmp_path: Path) -> None:
     body = """
         (own_home / "entry").touch()

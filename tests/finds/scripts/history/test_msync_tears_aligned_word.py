@@ -3,6 +3,7 @@ never stored.
 
 The writer's link to the storage servers loses packets.
 With --control the two values differ only in adjacent bytes.
+With --other-writer the readers have the file open for writing.
 """
 import collections
 import ctypes
@@ -32,7 +33,7 @@ def main():
         value_counts, deadline = collections.Counter(), time.monotonic() + 30
 
         def read_values():
-            descriptor = os.open(reader_path, os.O_RDONLY)
+            descriptor = os.open(reader_path, os.O_RDWR if "--other-writer" in sys.argv else os.O_RDONLY)
             while time.monotonic() < deadline:
                 value_counts[struct.unpack("<Q", os.pread(descriptor, 8, 0))[0]] += 1
             os.close(descriptor)

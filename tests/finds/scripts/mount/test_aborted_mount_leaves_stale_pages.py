@@ -1,15 +1,18 @@
 """If both processes of a mount are killed at once, its pages stay in the kernel (WRONG605).
 
 A mapping and sendfile then return old data after another node's acknowledged write.
---force runs `fairfs umount --force` instead. --control kills only the agent.
+--force runs `fairfs umount --force` instead, and --system-force `umount -f` with the installed helper.
+--control kills only the agent.
 """
 import mmap
 import os
 import signal
+import subprocess
 import sys
 import time
 from pathlib import Path
 
+from harness.build import BUILD_DIRECTORY, SOURCE_DIRECTORY
 from harness.local_cluster import LocalCluster
 from harness.namespace_cluster import enter_private_namespaces
 from harness.script import IS_CONTROL, exit_with_comparison
@@ -37,6 +40,10 @@ with LocalCluster() as cluster:
         os.kill(agent_pid, signal.SIGKILL)
     elif "--force" in sys.argv:
         cluster.run("umount", "--force", first)
+    elif "--system-force" in sys.argv:
+        layers = f"lowerdir={SOURCE_DIRECTORY}/packaging:/sbin"
+        subprocess.run(["mount", "-t", "overlay", "overlay", "-o", layers, "/sbin"], check=True)
+        subprocess.run(["umount", "-f", first], env={"PATH": f"{BUILD_DIRECTORY}/bin:/usr/bin"}, timeout=60)
     else:
         # The stop makes the two kills simultaneous, as those of a cgroup are.
         for signal_number in (signal.SIGSTOP, signal.SIGKILL):

@@ -5,6 +5,7 @@ Another process of node 0, which shares its CPU with busy ones, makes hard links
 does), or with --chmod sets its mode. It has nice value 19, or 0 with --normal-priority.
 With --copy node 0 copies the record with copy_file_range instead of storing.
 With --outside-namespace node 0's mount has its own PID namespace, and that process has SCHED_IDLE.
+With --keep-open the file stays open on node 0.
 With --control it works on another file.
 """
 import collections
@@ -69,6 +70,7 @@ with LocalCluster() as cluster:
     changed_path = paths[0].with_name("other") if IS_CONTROL else paths[0]
     paths[0].touch()
     changed_path.touch()
+    kept_file = open(paths[0], "rb") if "--keep-open" in sys.argv else None
     deadline = time.monotonic() + DURATION_S
     helpers = [multiprocessing.Process(target=use_cpu, args=(deadline,)) for _ in range(BUSY_PROCESS_COUNT)]
     helpers.append(multiprocessing.Process(target=change_metadata, args=(changed_path, deadline)))
@@ -81,5 +83,7 @@ with LocalCluster() as cluster:
         counts[OUTCOMES.get(worker.exitcode, f"exit code {worker.exitcode}")] += 1
     for helper in helpers:
         helper.join(60)
+    if kept_file:
+        kept_file.close()
     print(dict(counts), "old records in `fairfs get`:", cluster.read_file("/data").count(b"o") // RECORD_SIZE)
 exit_with_verdict(counts["kept"] != counts.total())

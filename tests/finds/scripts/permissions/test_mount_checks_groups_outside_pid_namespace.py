@@ -2,6 +2,7 @@
 
 Each call must give the same result as in a local directory. --control mounts in the caller's namespace.
 --privileged adds a member's calls that need proof of the group: set-gid, chgrp and link (WRONG705).
+With --former-group, the member also gives a directory back to the group that it had.
 """
 import os
 import sys
@@ -34,6 +35,10 @@ def run_calls(root, has_privileged_calls):
         "chmod": lambda: (os.chmod("own", 0o2755), oct(os.stat("own").st_mode)),
         "chgrp": lambda: (os.chown("own", -1, ALICE_UID), os.chown("own", -1, PROJECT_GID)),
     }
+    if "--former-group" in sys.argv:
+        privileged_calls["chgrp of a directory"] = lambda: (
+            os.chown("shared/directory", -1, PROJECT_GID), os.chown("shared/directory", -1, ALICE_UID),
+            os.chown("shared/directory", -1, PROJECT_GID))
     if has_privileged_calls:
         calls |= privileged_calls
     return {name: get_outcome(call) for name, call in calls.items()}
