@@ -331,9 +331,10 @@ void MakeSpecialNode(fuse_req_t request, fuse_ino_t parent, const char* name, mo
            "", device_number);
 }
 
-// The kernel decrements the link count of the file at `name` after a successful reply. Call the result
-// directly before that reply.
-std::function<void()> BeginLinkRemoval(const KernelRequest& request, const PathReference& name) {
+// The kernel decrements the link count of the file at `name` after a successful reply. Invokes `done` with a
+// function to call directly before that reply.
+void BeginLinkRemoval(const KernelRequest& request, const PathReference& name,
+                      absl::AnyInvocable<void(std::function<void()>)> done) {
   OpenFileTable& files = request.mount().files;
   FileId file = files.timeouts().FindEntry(name);
   const std::shared_ptr<CachedInode> inode = request.mount().metadata.Find(file);
@@ -342,13 +343,17 @@ std::function<void()> BeginLinkRemoval(const KernelRequest& request, const PathR
     file = FileId{request.walk().FindLookupNode(name)};
     has_other_name = file != FileId{} && request.walk().HasFoundSeveralLinks();
   }
-  return [&files, file,
-          record_reply = has_other_name
-                             ? request.mount().inode_locks.BeginLinkRemoval(file.value, request.GetThreadId())
-                             : nullptr] {
-    if (MountFile* state = files.Find(file)) state->may_have_zero_link_count = true;
-    if (record_reply) record_reply();
+  const std::function<void()> record_reply =
+      has_other_name ? request.mount().inode_locks.BeginLinkRemoval(file.value, request.GetThreadId())
+                     : nullptr;
+  Task finish = [&files, file, record_reply, done = std::move(done)]() mutable {
+    done([&files, file, record_reply] {
+      if (MountFile* state = files.Find(file)) state->may_have_zero_link_count = true;
+      if (record_reply) record_reply();
+    });
   };
+  // The caller holds the file's lock, so no write overlaps this refresh.
+  has_other_name ? files.RefreshLinkCount(file, std::move(finish)) : finish();
 }
 
 void Remove(fuse_req_t raw_request, const PathReference& name, bool is_directory) {
@@ -357,18 +362,37 @@ void Remove(fuse_req_t raw_request, const PathReference& name, bool is_directory
   // No notice will end the entry's timeout, and other clients see the removal before this kernel does.
   if (KernelTimeouts& timeouts = request.mount().files.timeouts(); timeouts.FindEntry(name) != FileId{})
     timeouts.Revoke(name.base);
-  ChangeEntry(
-      request,
-      RemoveRequest{.path = name,
-                    .is_directory = is_directory,
-                    .directory_grant = change.grant,
-                    .expected_directory = is_directory ? FindKernelDirectory(request, name) : FileId{}},
-      [change, name, record_removal = BeginLinkRemoval(request, name)](const KernelRequest& self,
-                                                                       const RemoveReply& reply) {
-        record_removal();
-        self.mount().metadata.FinishChange(change, name.path, FileId{}, reply.directory);
-        self.ReplyError(0);
-      });
+  const RemoveRequest removal{.path = name,
+                              .is_directory = is_directory,
+                              .directory_grant = change.grant,
+                              .expected_directory = is_directory ? FindKernelDirectory(request, name) : FileId{}};
+  BeginLinkRemoval(request, name, [request, removal, change](const std::function<void()>& record_removal) {
+    ChangeEntry(request, removal,
+                [change, name = removal.path.path, record_removal](const KernelRequest& self, const RemoveReply& reply) {
+                  record_removal();
+                  self.mount().metadata.FinishChange(change, name, FileId{}, reply.directory);
+                  self.ReplyError(0);
+                });
+  });
+}
+
+void SendRename(const KernelRequest& request, const RenameRequest& rename, const std::function<void()>& record_removal) {
+  // The kernel moves its own entries.
+  ChangeEntry(request, rename, [rename, record_removal](const KernelRequest& self, const EmptyReply&) {
+    if (record_removal) record_removal();
+    KernelTimeouts& timeouts = self.mount().files.timeouts();
+    timeouts.RecordMove(rename.source, rename.destination);
+    DirectoryTracker& directories = self.mount().directories;
+    const FileId moved = directories.RecordName(rename.source, {});
+    const FileId replaced = directories.RecordName(rename.destination, moved);
+    directories.RelocateIfAliased(moved);
+    if (rename.mode == RenameMode::kExchange) {
+      timeouts.RecordMove(rename.destination, rename.source);
+      directories.RecordName(rename.source, replaced);
+      directories.RelocateIfAliased(replaced);
+    }
+    self.ReplyError(0);
+  });
 }
 
 void Rename(fuse_req_t raw_request, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
@@ -386,24 +410,8 @@ void Rename(fuse_req_t raw_request, fuse_ino_t parent, const char* name, fuse_in
   // The kernel marks the replaced directory as removed, which does no harm to an alias.
   if (rename.mode == RenameMode::kReplace && !request.walk().HasAlias(rename.destination))
     rename.expected_directory = FindKernelDirectory(request, rename.destination);
-  const auto record_removal =
-      rename.mode == RenameMode::kReplace ? BeginLinkRemoval(request, rename.destination) : nullptr;
-  // The kernel moves its own entries.
-  ChangeEntry(request, rename, [rename, record_removal](const KernelRequest& self, const EmptyReply&) {
-    if (record_removal) record_removal();
-    KernelTimeouts& timeouts = self.mount().files.timeouts();
-    timeouts.RecordMove(rename.source, rename.destination);
-    DirectoryTracker& directories = self.mount().directories;
-    const FileId moved = directories.RecordName(rename.source, {});
-    const FileId replaced = directories.RecordName(rename.destination, moved);
-    directories.RelocateIfAliased(moved);
-    if (rename.mode == RenameMode::kExchange) {
-      timeouts.RecordMove(rename.destination, rename.source);
-      directories.RecordName(rename.source, replaced);
-      directories.RelocateIfAliased(replaced);
-    }
-    self.ReplyError(0);
-  });
+  if (rename.mode != RenameMode::kReplace) return SendRename(request, rename, /*record_removal=*/nullptr);
+  BeginLinkRemoval(request, rename.destination, std::bind_front(SendRename, request, rename));
 }
 
 // The offset of an entry is its cookie.

@@ -238,6 +238,17 @@ void OpenFileTable::ApplyPermissions(FileId file, Task done) {
               });
 }
 
+void OpenFileTable::RefreshLinkCount(FileId file, Task done) {
+  const MountFile* state = Find(file);
+  if (state == nullptr || state->kernel->CountWritableHandles() == 0) return done();
+  const auto finish = [pending = std::make_shared<Task>(std::move(done))] {
+    if (*pending) std::exchange(*pending, nullptr)();
+  };
+  context_.executor.ScheduleAfter(kPermissionTimeout, finish);
+  agent_.Send({.kind = AgentCommand::Kind::kStat, .path = control_.CreateProbePath(file)},
+              [finish](int64_t) { finish(); });
+}
+
 DirectoryChange OpenFileTable::BeginDirectoryChange(FileId directory) {
   DirectoryChange change = metadata_.BeginChange(directory);
   if (change.directory) InvalidateAttributes(agent_.device(), directory.value);
