@@ -653,13 +653,16 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
     filled_pages = kernel->TrackFilledPages(offset, data.view());
   }
   request.DelayCancellation(kWriteCancellationDelay);
-  AdoptWriterJob(request, handle);
   const auto write = std::make_shared<const KernelWrite>(
       KernelWrite{request, handle, static_cast<uint64_t>(offset), info->flags, data,
                   kernel->IsKernelEnd(offset), std::move(filled_pages)});
-  VerifyOwnerLocks(request, *handle, SelectLocksOfThread(request.GetThreadId(), info->lock_owner), [write] {
-    ClearSetIdBitsForWriter(write->request, write->handle,
-                            [write] { ResolveWritePosition(write, /*attempt_number=*/1); });
+  AdoptWriterSettings(request, handle, [write, lock_owner = info->lock_owner] {
+    VerifyOwnerLocks(write->request, *write->handle,
+                     SelectLocksOfThread(write->request.GetThreadId(), lock_owner), [write] {
+                       ClearSetIdBitsForWriter(write->request, write->handle, [write] {
+                         ResolveWritePosition(write, /*attempt_number=*/1);
+                       });
+                     });
   });
 }
 
@@ -775,7 +778,6 @@ void CopyRange(fuse_req_t raw_request, fuse_ino_t, off_t source_offset, fuse_fil
   const KernelRequest request(raw_request);
   request.DelayCancellation(kWriteCancellationDelay);
   const std::shared_ptr<MountHandle> writer = request.GetHandle(destination).shared_from_this();
-  AdoptWriterJob(request, writer);
   const auto copy = std::make_shared<RangeCopy>(
       request, RangeCopy::Position{request.GetHandle(source).shared_from_this(), uint64_t(source_offset)},
       RangeCopy::Position{writer, uint64_t(destination_offset)}, std::min<uint64_t>(length, kMaxCopyLength));
@@ -786,8 +788,10 @@ void CopyRange(fuse_req_t raw_request, fuse_ino_t, off_t source_offset, fuse_fil
       });
     });
   };
-  WaitForOwnClosedLocks(request, request.GetHandle(source).id, SelectLocksOfThread(request.GetThreadId()),
-                        request.MakeContinuation<void>(start));
+  AdoptWriterSettings(request, writer, [request, start, source_id = request.GetHandle(source).id] {
+    WaitForOwnClosedLocks(request, source_id, SelectLocksOfThread(request.GetThreadId()),
+                          request.MakeContinuation<void>(start));
+  });
 }
 
 void ExtendFile(const KernelRequest& request, const MountHandle& handle, uint64_t end) {

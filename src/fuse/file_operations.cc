@@ -78,6 +78,7 @@ std::shared_ptr<MountHandle> BuildHandle(const KernelRequest& request, std::shar
   handle->id = FileId{file->GetAttributes().inode};
   handle->opener = {request.GetThreadId(), fuse_req_ctx(request.get())->uid};
   handle->file = std::move(file);
+  handle->open_flags = flags;
   handle->is_readable = (flags & O_ACCMODE) != O_WRONLY;
   handle->is_writable = (flags & O_ACCMODE) != O_RDONLY;
   if (handle->is_writable) handle->opener_process_id = ReadProcessId(request.GetThreadId());
@@ -107,13 +108,13 @@ void OpenHandle(const KernelRequest& request, OpenRequest open, int flags, const
   open.buffers_by_default =
       MayBufferWrites(flags) && process_setting.value_or(request.mount().write_behind_bytes) != 0;
   open.obeys_write_behind_attribute = MayBufferWrites(flags) && !process_setting;
-  auto finish = [flags, process_setting, on_success, is_batch_job = IsBatchJob(settings.job)](
-                    const KernelRequest& self, std::shared_ptr<FileHandle> file) {
+  auto finish = [flags, process_setting, on_success](const KernelRequest& self,
+                                                     std::shared_ptr<FileHandle> file) {
     const uint64_t write_behind_bytes = ChooseWriteBehindBytes(self.mount(), *file, flags, process_setting);
     file->SetWriteBehindBytes(write_behind_bytes);
     const std::shared_ptr<MountHandle> handle =
         BuildHandle(self, self.mount().read_cache.CloseWithLastOwner(std::move(file)), flags);
-    if (handle->is_writable && !is_batch_job) handle->opener_program = IdentifyProgram(self.GetThreadId());
+    if (handle->is_writable) handle->opener_program = IdentifyProgram(self.GetThreadId());
     handle->has_write_behind = write_behind_bytes != 0;
     if (handle->has_write_behind)
       handle->inspected_writers.insert(IdentifyProgramRun(ReadProcessId(self.GetThreadId())));
@@ -420,6 +421,90 @@ void Sync(fuse_req_t raw_request, fuse_ino_t, int, fuse_file_info* info) {
   SyncLastWriter(request, handle->id, [request, handle] { SyncAndReply(request, handle); });
 }
 
+// Applies the settings of a descriptor's first writer. A job and a buffer grant come with an open, so this
+// replaces the descriptor's FileHandle if nothing else depends on that.
+class SettingsAdoption : public std::enable_shared_from_this<SettingsAdoption> {
+ public:
+  SettingsAdoption(KernelRequest request, std::shared_ptr<MountHandle> handle, Task done)
+      : request_(std::move(request)),
+        handle_(handle),
+        opener_program_(std::exchange(handle->opener_program, {})),
+        done_(std::move(done)) {}
+
+  // The timeout is for an mmap that holds the memory map while it waits for the write, and for an outage.
+  void Start() {
+    handle_.lock()->adoption_waiters.emplace();
+    MountState& mount = request_.mount();
+    mount.loop.ScheduleAfter(kWriterInspectionTimeout, [self = shared_from_this()] { self->Finish(); });
+    mount.inspector.Inspect(
+        request_.GetThreadId(), /*should_give_up=*/nullptr,
+        [self = shared_from_this()](const ProcessSettings& settings) { self->Apply(settings); });
+  }
+
+ private:
+  // A mapping, a lock or a buffer would stay with the old FileHandle.
+  bool MayReplaceFile(const MountHandle& handle) const {
+    return done_ && !handle.is_readable && !handle.has_write_behind && !handle.has_lock_request &&
+           !handle.file->HasLock([](const FileLock&) { return true; });
+  }
+
+  void Apply(const ProcessSettings& settings) {
+    const std::shared_ptr<MountHandle> handle = handle_.lock();
+    if (!handle || handle->is_released) return;
+    OpenRequest open{.context = handle->file->Save().caller, .path = {handle->id}, .is_writable = true};
+    const bool has_new_job =
+        !settings.job.empty() && settings.job != open.context.job && !IsBatchJob(open.context.job);
+    if (has_new_job) new_job_ = open.context.job = settings.job;
+    if (settings.write_behind_bytes && MayBufferWrites(handle->open_flags))
+      write_behind_bytes_ = std::min(settings.write_behind_bytes->value_or(0), kMaxWriteBehindBytes);
+    open.buffers_by_default = write_behind_bytes_ != 0;
+    if (!MayReplaceFile(*handle) || (!has_new_job && !open.buffers_by_default)) return Finish();
+    request_.mount().client.Open(std::move(open), write_behind_bytes_, {kWriterInspectionTimeout},
+                                 [self = shared_from_this()](Result<std::shared_ptr<FileHandle>> file) {
+                                   self->HandleOpenReply(std::move(file));
+                                 });
+  }
+
+  void HandleOpenReply(Result<std::shared_ptr<FileHandle>> file) {
+    if (!file)
+      return Finish(/*is_job_refused=*/!new_job_.empty() && file.error().code == ErrorCode::kNotPermitted);
+    MountState& mount = request_.mount();
+    std::shared_ptr<FileHandle> opened = mount.read_cache.CloseWithLastOwner(std::move(*file));
+    const std::shared_ptr<MountHandle> handle = handle_.lock();
+    if (!handle || !MayReplaceFile(*handle)) return Finish();
+    // The old FileHandle ends as that of a second descriptor does.
+    const std::shared_ptr<MountHandle> other = BuildHandle(request_, std::move(opened), handle->open_flags);
+    mount.files.AddHandle(other, other->file->GetAttributes(), other->file->GetContentsGrantNumber(), {},
+                          [] {});
+    std::swap(handle->file, other->file);
+    CloseHandle(mount, *other);
+    handle->has_write_behind = handle->is_write_behind_adopted = write_behind_bytes_ != 0;
+    new_job_.clear();
+    Finish();
+  }
+
+  // Runs again if the settings arrive after the timeout.
+  void Finish(bool is_job_refused = false) {
+    const std::shared_ptr<MountHandle> handle = handle_.lock();
+    if (!handle || handle->is_released) return;
+    const std::string job = std::exchange(new_job_, {});
+    if (!job.empty() && !is_job_refused) handle->file->ChangeJob(job);
+    if (!done_) return;
+    Task done = std::exchange(done_, nullptr);
+    std::vector<Task> waiters = *std::exchange(handle->adoption_waiters, std::nullopt);
+    if (is_job_refused) handle->opener_program = opener_program_;
+    is_job_refused ? request_.ReplyError(EPERM) : done();
+    for (Task& waiter : waiters) waiter();
+  }
+
+  const KernelRequest request_;  // Answered once `done_` is null.
+  const std::weak_ptr<MountHandle> handle_;
+  const std::string opener_program_;
+  Task done_;
+  std::string new_job_;  // Until it is applied.
+  uint64_t write_behind_bytes_ = 0;
+};
+
 }  // namespace
 
 // A shell opens a redirection before the exec that gives the program its exported variables. The wait has a
@@ -446,24 +531,27 @@ void ApplyWriterSettings(const KernelRequest& request, const std::shared_ptr<Mou
       request.GetThreadId(), has_timed_out,
       [handle, record_writer, done = std::move(done)](const ProcessSettings& settings) mutable {
         record_writer();
-        if (settings.write_behind_bytes && settings.write_behind_bytes->value_or(0) == 0)
+        if (settings.write_behind_bytes ? settings.write_behind_bytes->value_or(0) == 0
+                                        : handle->is_write_behind_adopted)
           handle->file->SetWriteBehindBytes(0);
         done();
       });
 }
 
-// The write does not wait for this, because the environment can be unreadable until the write has ended.
-void AdoptWriterJob(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle) {
-  const std::string opener_program = std::exchange(handle->opener_program, {});
-  if (opener_program.empty() || fuse_req_ctx(request.get())->uid != handle->opener.second ||
-      IdentifyProgram(request.GetThreadId()) == opener_program)
+void AdoptWriterSettings(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle,
+                         Task done) {
+  if (handle->adoption_waiters) {
+    handle->adoption_waiters->emplace_back([request, handle, done = std::move(done)]() mutable {
+      AdoptWriterSettings(request, handle, std::move(done));
+    });
     return;
-  request.mount().inspector.Inspect(request.GetThreadId(), /*should_give_up=*/nullptr,
-                                    [weak_handle = std::weak_ptr(handle)](const ProcessSettings& settings) {
-                                      const std::shared_ptr<MountHandle> writer = weak_handle.lock();
-                                      if (writer && !writer->is_released && !settings.job.empty())
-                                        writer->file->ChangeJob(settings.job);
-                                    });
+  }
+  if (handle->opener_program.empty() || fuse_req_ctx(request.get())->uid != handle->opener.second ||
+      IdentifyProgram(request.GetThreadId()) == handle->opener_program) {
+    handle->opener_program.clear();
+    return done();
+  }
+  std::make_shared<SettingsAdoption>(request, handle, std::move(done))->Start();
 }
 
 void ClearSetIdBitsForWriter(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle,

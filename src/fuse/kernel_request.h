@@ -108,8 +108,8 @@ void SyncForOtherCaller(const std::shared_ptr<MountHandle>& handle, const CallOp
 void SyncLastWriter(const KernelRequest& request, FileId file, Task done);
 
 // If the first writer of `handle` is another program than its opener, as after a shell's redirection, this
-// charges the later requests to that program's job.
-void AdoptWriterJob(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle);
+// applies that program's job and write-behind. Runs `done` unless it has replied with an error.
+void AdoptWriterSettings(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle, Task done);
 // A handle that root has opened keeps the set-id bits, so this clears them before another user's write. The
 // leader then also keeps others from setting them. Runs `done` unless it has replied with an error.
 void ClearSetIdBitsForWriter(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle,

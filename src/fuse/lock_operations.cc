@@ -188,7 +188,8 @@ void SetResolvedLock(const KernelRequest& request, const MountHandle& handle, co
 
 void SetLock(fuse_req_t raw_request, const fuse_file_info* info, const FileLock& lock, bool wait) {
   const KernelRequest request(raw_request, /*is_interruptible=*/wait && lock.mode != LockMode::kUnlocked);
-  const MountHandle& handle = request.GetHandle(info);
+  MountHandle& handle = request.GetHandle(info);
+  handle.has_lock_request = true;
   ResolveRange(request, handle, lock, [request, &handle, wait](const FileLock& resolved) {
     WaitForClosedLocks(request, handle, [=, &handle] { SetResolvedLock(request, handle, resolved, wait); });
   });

@@ -183,7 +183,8 @@ Result<void> FlushBufferedWrites(MountState& state) {
 // request needs no server. The abort ends the call if the mount is paused, whose agent has then dropped the
 // pages.
 void AnnounceAbort(const std::string& directory) {
-  std::packaged_task<void()> call([directory] { getxattr(directory.c_str(), kAbortAttribute.data(), nullptr, 0); });
+  std::packaged_task<void()> call(
+      [directory] { getxattr(directory.c_str(), kAbortAttribute.data(), nullptr, 0); });
   const std::future<void> end = call.get_future();
   std::thread(std::move(call)).detach();
   end.wait_for(kLeaseExpiryTime);

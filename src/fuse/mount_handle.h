@@ -16,7 +16,11 @@ struct MountHandle : std::enable_shared_from_this<MountHandle> {
   FileId id;
   std::pair<uint32_t, uint32_t> opener;  // Its thread id and uid.
   uint32_t opener_process_id = 0;        // If it is writable.
-  std::string opener_program;            // From IdentifyProgram, while the first write may change the job.
+  std::string opener_program;  // From IdentifyProgram, while the first write may change the settings.
+  // Present during AdoptWriterSettings. The other writes, which wait for it.
+  std::optional<std::vector<Task>> adoption_waiters;
+  int open_flags = 0;
+  bool has_lock_request = false;
   std::shared_ptr<FileHandle> file;
   std::weak_ptr<KernelFile> kernel;
   bool is_readable = false;
@@ -31,6 +35,7 @@ struct MountHandle : std::enable_shared_from_this<MountHandle> {
   bool may_lock_untraced =
       false;  // The mount cannot read l_whence from its opener, so the size must be current.
   bool has_write_behind = false;
+  bool is_write_behind_adopted = false;  // A writer's variable has turned it on, so each writer needs that.
   // That of the file at some time after the failure of a buffered write. Absent if it is unknown.
   std::optional<uint64_t> zero_truncation_count;
   bool is_error_reported = false;           // An fsync of the file has reported its failed buffered write.

@@ -362,13 +362,15 @@ void Remove(fuse_req_t raw_request, const PathReference& name, bool is_directory
   // No notice will end the entry's timeout, and other clients see the removal before this kernel does.
   if (KernelTimeouts& timeouts = request.mount().files.timeouts(); timeouts.FindEntry(name) != FileId{})
     timeouts.Revoke(name.base);
-  const RemoveRequest removal{.path = name,
-                              .is_directory = is_directory,
-                              .directory_grant = change.grant,
-                              .expected_directory = is_directory ? FindKernelDirectory(request, name) : FileId{}};
+  const RemoveRequest removal{
+      .path = name,
+      .is_directory = is_directory,
+      .directory_grant = change.grant,
+      .expected_directory = is_directory ? FindKernelDirectory(request, name) : FileId{}};
   BeginLinkRemoval(request, name, [request, removal, change](const std::function<void()>& record_removal) {
     ChangeEntry(request, removal,
-                [change, name = removal.path.path, record_removal](const KernelRequest& self, const RemoveReply& reply) {
+                [change, name = removal.path.path, record_removal](const KernelRequest& self,
+                                                                   const RemoveReply& reply) {
                   record_removal();
                   self.mount().metadata.FinishChange(change, name, FileId{}, reply.directory);
                   self.ReplyError(0);
@@ -376,7 +378,8 @@ void Remove(fuse_req_t raw_request, const PathReference& name, bool is_directory
   });
 }
 
-void SendRename(const KernelRequest& request, const RenameRequest& rename, const std::function<void()>& record_removal) {
+void SendRename(const KernelRequest& request, const RenameRequest& rename,
+                const std::function<void()>& record_removal) {
   // The kernel moves its own entries.
   ChangeEntry(request, rename, [rename, record_removal](const KernelRequest& self, const EmptyReply&) {
     if (record_removal) record_removal();

@@ -116,8 +116,8 @@ class OpenFileTable final : public LeaseCache {
   // lookup or a getattr that overlaps a write, so the agent asks for a setattr, whose reply it always
   // applies.
   void ApplyPermissions(FileId file, Task done);
-  // Has the agent look `file` up if a write may have made the kernel discard its link count. Runs `done` after
-  // that or a timeout.
+  // Has the agent look `file` up if a write may have made the kernel discard its link count. Runs `done`
+  // after that or a timeout.
   void RefreshLinkCount(FileId file, Task done);
   bool IsApplyingPermissions() const { return permission_refresh_count_ != 0; }
 

@@ -32,7 +32,8 @@ void OpenFileTable::Save(SavedMount& saved) const {
           .uses_generic_io = handle->uses_generic_io,
           .opener_thread_id = handle->opener.first,
           .has_hidden_write_flags = handle->has_hidden_write_flags,
-          .append_end = handle->append_end};
+          .append_end = handle->append_end,
+          .is_write_behind_adopted = handle->is_write_behind_adopted};
       std::ranges::copy(handle->file->GetDependentUids(), std::back_inserter(descriptor.dependent_uids));
       for (const auto& [owner, setter] : file.lock_owners) {
         if (setter == handle.get()) descriptor.lock_owners.push_back({owner.first, owner.second});
@@ -78,6 +79,7 @@ void OpenFileTable::Restore(const SavedMount& saved) {
       const auto& [restored_file, saved_handle] = restored.at(descriptor.handle);
       handle->file = restored_file;
       handle->has_write_behind = saved_handle->write_behind_bytes != 0;
+      handle->is_write_behind_adopted = descriptor.is_write_behind_adopted;
       handle->opener = {descriptor.opener_thread_id, saved_handle->caller.credentials.uid};
       handle->has_hidden_write_flags = descriptor.has_hidden_write_flags;
       handle->append_end = descriptor.append_end;

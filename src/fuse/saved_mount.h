@@ -47,6 +47,7 @@ struct SavedDescriptor {
   bool has_hidden_write_flags = false;
   std::optional<uint64_t> append_end;
   std::vector<uint32_t> dependent_uids;  // See FileHandle::AddDependentUid.
+  bool is_write_behind_adopted = false;
 };
 
 struct SavedFile {

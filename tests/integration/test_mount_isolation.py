@@ -84,28 +84,40 @@ def test_exported_variable_applies_after_exec_of_same_program(cluster: Cluster, 
         assert writer.wait() == 0
 
 
-@pytest.mark.xfail(
-    raises=KnownBugError, strict=True, reason="WRONG16: the buffer grant comes with the shell's open"
+@pytest.mark.parametrize(
+    "command, is_exported",
+    [
+        ('export FAIRFS_WRITE_BEHIND=1MiB\n"$0" -c "$1" > "$2"', True),
+        ('{ FAIRFS_WRITE_BEHIND=1MiB /bin/echo first; "$0" -c "$1"; } > "$2"', False),
+    ],
+    ids=["writer", "earlier_writer"],
 )
-def test_exported_variable_enables_write_behind_for_redirection(cluster: Cluster, mounts: list[Path]) -> None:
+def test_exported_variable_enables_write_behind_for_redirection(
+    cluster: Cluster, mounts: list[Path], command: str, is_exported: bool
+) -> None:
     source = "import os; os.write(2, b'r'); os.read(0, 1); os.write(1, b'data'); os.write(2, b'w')"
-    script = 'export FAIRFS_WRITE_BEHIND=1MiB\n"$0" -c "$1" > "$2"\n'
-    command = ["bash", "-c", script, sys.executable, source, mounts[0] / "f"]
+    arguments = ["bash", "-c", command + "\n", sys.executable, source, mounts[0] / "f"]
     writer = subprocess.Popen(
-        command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0, start_new_session=True
+        arguments, stdin=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0, start_new_session=True
     )
     try:
         assert select.select([writer.stderr], [], [], 120)[0], "the writer has not started after 120 s"
         assert writer.stderr.read(1) == b"r"
         with pause_storage(cluster):
             writer.stdin.write(b"g")
-            is_buffered = bool(select.select([writer.stderr], [], [], 1)[0])
+            is_buffered = bool(select.select([writer.stderr], [], [], 10 if is_exported else 1)[0])
         assert (writer.communicate(timeout=120)[1], writer.returncode) == (b"w", 0)
     finally:
         if writer.poll() is None:
             os.killpg(writer.pid, signal.SIGKILL)
-    if not is_buffered:
-        raise KnownBugError("the write waited for the paused storage servers")
+    assert is_buffered == is_exported
+    assert (mounts[1] / "f").read_bytes() == (b"data" if is_exported else b"first\ndata")
+
+
+def test_redirection_keeps_its_lock_for_a_writer_with_other_settings(mounts: list[Path]) -> None:
+    script = 'exec 9> "$0"; flock 9; FAIRFS_WRITE_BEHIND=1MiB /bin/echo data >&9; flock -n "$1" true'
+    assert subprocess.run(["bash", "-c", script, mounts[0] / "f", mounts[1] / "f"]).returncode == 1
+    assert (mounts[1] / "f").read_bytes() == b"data\n"
 
 
 def test_blocked_memory_map_hides_no_settings_of_others(
@@ -279,15 +291,17 @@ def test_waiting_process_can_be_killed(
             process.wait()
 
 
-@pytest.mark.xfail(
-    raises=KnownBugError,
-    strict=True,
-    reason="WRONG16: the shell opens the file, and /proc lacks its exported variables",
-)
 @pytest.mark.skipif(os.geteuid() != 0, reason="acts as another uid")
-def test_exported_job_applies_to_redirection(
-    cluster: Cluster, mounts: list[Path]
-) -> None:
+@pytest.mark.parametrize(
+    "writer",
+    [
+        "/bin/echo",
+        pytest.param("echo", marks=pytest.mark.xfail(
+            raises=KnownBugError, strict=True, reason="WRONG16: /proc lacks a shell's exported variables")),
+    ],
+    ids=["program", "shell"],
+)
+def test_exported_job_applies_to_redirection(cluster: Cluster, mounts: list[Path], writer: str) -> None:
     """The job of another user is refused, which shows whether it was applied."""
     cluster.run("job", "set", "foreign", "--owner", 1234)
     mounts[0].chmod(0o777)
@@ -298,7 +312,7 @@ def test_exported_job_applies_to_redirection(
             user=NOBODY,
             group=NOBODY,
         ).returncode
-        for command in ("touch argument", "/bin/echo data > redirected")
+        for command in ("touch argument", f"{writer} data > redirected")
     ]
     check_result(statuses, [1, 1], is_known_bug=statuses == [1, 0])
 

@@ -5,6 +5,7 @@ import errno
 import os
 import shutil
 import stat
+import struct
 import subprocess
 import sys
 import time
@@ -15,6 +16,7 @@ from pathlib import Path
 import pytest
 from conftest import BINARY, REPOSITORY, Cluster, KnownBugError, check_result, wait_until
 from mount_support import mount_cluster, pause_processes, run_shell, start_python
+from test_mount_kernel_size import AT_EMPTY_PATH, AT_STATX_DONT_SYNC
 from test_mount_races import get_outcome, repeat_in_threads
 
 sys.path.insert(0, str(REPOSITORY / "tests/audit"))
@@ -538,6 +540,12 @@ def test_creation_at_moved_directory_gives_eexist_during_another_rename(
         assert (renamer.wait(), outcome) == (0, "EEXIST")
 
 
+def get_cached_link_count(descriptor: int) -> int:
+    result = ctypes.create_string_buffer(256)
+    assert ctypes.CDLL(None).statx(descriptor, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, result) == 0
+    return int(struct.unpack_from("16xI", result)[0])
+
+
 @pytest.mark.parametrize("is_replaced", [False, True], ids=["unlink", "rename"])
 def test_written_file_can_be_linked_after_removal_of_remote_link(
     mounts: list[Path], is_replaced: bool
@@ -551,7 +559,9 @@ def test_written_file_can_be_linked_after_removal_of_remote_link(
             with contextlib.suppress(OSError):
                 os.pwrite(descriptor, b"x", 1 << 61)"""
     local, remote = mounts
-    with start_python(source, local / "f", stdout=subprocess.PIPE) as writer:
+    (local / "f").touch()
+    writer = start_python(source, local / "f", stdout=subprocess.PIPE)
+    with writer, open_descriptor(local / "f", os.O_PATH) as descriptor:
         try:
             writer.stdout.readline()
             for _ in range(100):
@@ -560,6 +570,8 @@ def test_written_file_can_be_linked_after_removal_of_remote_link(
                     (local / "new").touch()
                     (local / "new").rename(local / "second")
                 (local / "second").unlink()
+                # With fs.protected_hardlinks=0, link uses this count without a request.
+                assert get_cached_link_count(descriptor) != 0
                 os.link(local / "f", local / "third")
                 (local / "third").unlink()
         finally:
