@@ -6,8 +6,13 @@
 #include <fuse_lowlevel.h>
 #include <sys/file.h>
 #include <sys/fsuid.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/sendfile.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstdio>
 #include <cstdlib>
@@ -19,8 +24,9 @@
 namespace {
 
 // The root has "first", "second" and "file". "moved" is in one of the two directories, and "source" in the
-// first.
-enum Node : fuse_ino_t { kRoot = 1, kFirst, kSecond, kMoved, kSource, kFile };
+// first. "data" and "alias" in the root are two kernel inodes of one file.
+enum Node : fuse_ino_t { kRoot = 1, kFirst, kSecond, kMoved, kSource, kFile, kData, kAlias };
+constexpr size_t kUnitSize = 64 << 10;
 constexpr uid_t kUserId = 1000;
 
 std::atomic<fuse_ino_t> moved_parent = kFirst;
@@ -29,13 +35,19 @@ std::atomic<int> request_count = 0;
 std::atomic<int> lock_count = 0;
 std::atomic<int> open_count = 0;
 std::atomic<fuse_req_t> held_rename = nullptr;
-std::vector<std::string> truncations;  // Read only between calls.
+std::atomic<char> data_byte = 'o';  // All bytes of that file have this value.
+std::atomic<size_t> data_size = 3 * kUnitSize;
+std::atomic<mode_t> source_mode = 0777;
+std::atomic<fuse_session*> overlapping_session = nullptr;  // If set, an invalidation overlaps each getattr.
+std::vector<std::string> truncations;                      // Read only between calls.
 bool are_all_found = true;
 
 struct stat BuildAttributes(fuse_ino_t node) {
   struct stat attributes {};
   attributes.st_ino = node;
-  attributes.st_mode = node == kFile ? S_IFREG | 0666 : S_IFDIR | 0777;
+  attributes.st_mode =
+      node >= kFile ? S_IFREG | 0666 : S_IFDIR | (node == kSource ? source_mode.load() : 0777);
+  if (node >= kData) attributes.st_size = static_cast<off_t>(data_size.load());
   attributes.st_nlink = 1;
   attributes.st_uid = node == kFile ? file_owner.load() : 0;
   return attributes;
@@ -43,6 +55,7 @@ struct stat BuildAttributes(fuse_ino_t node) {
 
 void ReplyAttributes(fuse_req_t request, fuse_ino_t node) {
   ++request_count;
+  if (fuse_session* session = overlapping_session) fuse_lowlevel_notify_inval_inode(session, node, -1, 0);
   const struct stat attributes = BuildAttributes(node);
   fuse_reply_attr(request, &attributes, /*attr_timeout=*/0);
 }
@@ -53,6 +66,7 @@ void LookUp(fuse_req_t request, fuse_ino_t parent, const char* raw_name) {
   fuse_ino_t node = 0;
   if (parent == kRoot)
     node = name == "first" ? kFirst : name == "second" ? kSecond : name == "file" ? kFile : Node{};
+  if (parent == kRoot && (name == "data" || name == "alias")) node = name == "data" ? kData : kAlias;
   if (parent == moved_parent && name == "moved") node = kMoved;
   if (parent == kFirst && name == "source") node = kSource;
   const fuse_entry_param entry{.ino = node, .attr = BuildAttributes(node)};
@@ -77,6 +91,12 @@ fuse_lowlevel_ops BuildOperations() {
     ++open_count;
     fuse_reply_open(request, info);
   };
+  operations.read = [](fuse_req_t request, fuse_ino_t, size_t size, off_t offset, fuse_file_info*) {
+    ++request_count;
+    const size_t remaining_size = data_size - std::min<size_t>(offset, data_size);
+    const std::string bytes(std::min(size, remaining_size), data_byte);
+    fuse_reply_buf(request, bytes.data(), bytes.size());
+  };
   operations.write = [](fuse_req_t request, fuse_ino_t, const char*, size_t, off_t, fuse_file_info*) {
     fuse_reply_err(request, ENOSPC);
   };
@@ -93,6 +113,68 @@ fuse_lowlevel_ops BuildOperations() {
 void Report(const char* bug_id, bool is_found, const std::string& observation) {
   std::printf("%s %s: %s\n", bug_id, is_found ? "found" : "NOT FOUND", observation.c_str());
   are_all_found &= is_found;
+}
+
+// The socket is full after the first batch of pages, which ends in the middle of the second unit.
+void RunTornSendfileExperiment(fuse_session* session, int file) {
+  std::string bytes(2 * kUnitSize, '\0');
+  int sockets[2] = {};
+  const int buffer_size = 1;
+  socketpair(AF_UNIX, SOCK_STREAM, 0, sockets);
+  setsockopt(sockets[0], SOL_SOCKET, SO_SNDBUF, &buffer_size, sizeof(buffer_size));
+  std::thread sender([&] {
+    off_t offset = kUnitSize / 2;
+    sendfile(sockets[0], file, &offset, 2 * kUnitSize);
+  });
+  recv(sockets[1], bytes.data(), 1, MSG_PEEK);
+  data_byte = 'n';
+  const bool is_dropped = fuse_lowlevel_notify_inval_inode(session, kData, 0, 0) == 0;
+  recv(sockets[1], bytes.data(), bytes.size(), MSG_WAITALL);
+  sender.join();
+  const auto old_count = std::ranges::count(bytes.substr(kUnitSize / 2, kUnitSize), 'o');
+  Report("WRONG12", is_dropped && old_count != 0 && old_count != kUnitSize,
+         "an invalidation does not wait for a sendfile, which returns " + std::to_string(old_count) +
+             " old bytes of a unit and the rest new");
+}
+
+// Another client has extended the file, and this file system has no lease and so does not know.
+void RunAliasExperiment(int file, int alias) {
+  const size_t old_size = data_size.fetch_add(kUnitSize);
+  struct stat attributes {};
+  fstat(file, &attributes);
+  const int earlier_count = request_count;
+  int alias_size = 0;
+  Report("WRONG20",
+         ioctl(alias, FIONREAD, &alias_size) == 0 && static_cast<size_t>(alias_size) == old_size &&
+             request_count == earlier_count,
+         "FIONREAD of an alias with a real size returns the old one without a request");
+  const auto map_file = [](int descriptor) {
+    return static_cast<volatile char*>(mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0));
+  };
+  volatile char* first = map_file(file);
+  volatile char* second = map_file(alias);
+  const bool are_equal = *first == *second;
+  const int count_before_store = request_count;
+  *first = 'x';
+  Report("WRONG20", are_equal && *second != 'x' && request_count == count_before_store,
+         "a store through one alias sends no request, and a mapping of the other misses it");
+  munmap(const_cast<char*>(first), 1);
+  munmap(const_cast<char*>(second), 1);
+}
+
+void RunModeExperiment(fuse_session* session, const std::string& path) {
+  const int directory = open(path.c_str(), O_PATH);
+  struct stat attributes {};
+  source_mode = 0700;
+  fstat(directory, &attributes);
+  source_mode = 0777;
+  setfsuid(kUserId);
+  overlapping_session = session;
+  const bool is_refused = fstatat(directory, ".", &attributes, 0) != 0 && errno == EACCES;
+  overlapping_session = nullptr;
+  Report("WRONG15", is_refused && fstatat(directory, ".", &attributes, 0) == 0,
+         "if an invalidation overlaps its getattr, a permission check uses the old mode");
+  setfsuid(0);
 }
 
 void RunExperiments(fuse_session* session, const std::string& root) {
@@ -120,6 +202,11 @@ void RunExperiments(fuse_session* session, const std::string& root) {
       "WRONG86", is_refused && fstat(file, &attributes) == 0 && fchmod(file, 0600) == 0,
       "after FUSE_NOTIFY_INVAL_INODE, the new owner's fchmod gives EPERM without a request, until an fstat");
   setfsuid(0);
+
+  const int data = open((root + "/data").c_str(), O_RDWR);
+  RunTornSendfileExperiment(session, data);
+  RunAliasExperiment(data, open((root + "/alias").c_str(), O_RDWR));
+  RunModeExperiment(session, root + "/first/source");
 
   std::filesystem::current_path(root + "/first/moved");
   moved_parent = kSecond;
