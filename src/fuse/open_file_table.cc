@@ -52,7 +52,8 @@ OpenFileTable::OpenFileTable(Executor& executor, ClientCore& client, KernelAgent
     absl::erase_if(context_.size_accesses,
                    [oldest_time = context_.executor.GetTime() - kMaxReplyDelay](const auto& entry) {
                      return entry.second->last_reply_time() < oldest_time &&
-                            entry.second->ForgetAppliedReplies() && entry.second.use_count() == 1;
+                            entry.second->ForgetAppliedReplies() && entry.second->IsEmpty() &&
+                            entry.second.use_count() == 1;
                    });
   });
 }

@@ -48,13 +48,8 @@ bool ReplyTracker::IsLockedReplyApplied(uint32_t thread_id, Reply& reply) const 
     reply.has_released_lock = std::make_shared<bool>(false);
     reply.wait_for_lock([has_released_lock = reply.has_released_lock] { *has_released_lock = true; });
   }
-  if (*reply.has_released_lock) return true;
   // A thread in another PID namespace has no readable state.
-  if (thread_id == 0) {
-    return executor_.GetTime() - reply.time > kMaxReplyDelay &&
-           (!reply.may_delay_lock_holder || reply.may_delay_lock_holder());
-  }
-  return HasAppliedReply(thread_id, reply.cpu_time);
+  return *reply.has_released_lock || (thread_id != 0 && HasAppliedReply(thread_id, reply.cpu_time));
 }
 
 bool ReplyTracker::ForgetAppliedReplies() {
@@ -62,7 +57,15 @@ bool ReplyTracker::ForgetAppliedReplies() {
   for (auto entry = replies_.begin(); entry != replies_.end();) {
     Reply& reply = entry->second;
     if (reply.wait_for_lock) {
-      entry = IsLockedReplyApplied(entry->first, reply) ? replies_.erase(entry) : std::next(entry);
+      if (IsLockedReplyApplied(entry->first, reply)) {
+        entry = replies_.erase(entry);
+        continue;
+      }
+      // The reply stays recorded after its timeout, for a later wait that cannot deadlock.
+      if (entry->first == 0 && executor_.GetTime() - reply.time > kMaxReplyDelay &&
+          (!reply.may_delay_lock_holder || reply.may_delay_lock_holder()))
+        ++waiting_count;
+      ++entry;
       continue;
     }
     const bool is_recent = executor_.GetTime() - reply.time <= kMaxReplyDelay;

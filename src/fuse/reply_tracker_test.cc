@@ -41,6 +41,8 @@ TEST(ReplyTrackerTest, LockedReplyOfAnUnknownThreadTimesOutOnlyIfTheLockHolderMa
   EXPECT_FALSE(replies->ForgetAppliedReplies());
   may_delay_lock_holder = true;
   EXPECT_TRUE(replies->ForgetAppliedReplies());
+  may_delay_lock_holder = false;
+  EXPECT_FALSE(replies->ForgetAppliedReplies());
 }
 
 }  // namespace

@@ -3,6 +3,7 @@ import os
 import subprocess
 import sys
 import textwrap
+from typing import Any
 
 import pytest
 from harness.processes import pause_processes  # noqa: F401 (tests import it)
@@ -44,6 +45,14 @@ def start_python(source, *arguments, **options):
         text=True,
         **options
     )
+
+
+def start_orphan_python(source: str, *arguments: object, **options: Any) -> "subprocess.Popen[str]":
+    """As start_python, but `source` runs in a process that does not descend from this one and so does not
+    depend on its locks. The exit status is not that of `source`."""
+    prefix = "parent_id = os.getpid()\nif os.fork(): os._exit(0)\nwhile os.getppid() == parent_id: pass\n"
+    process: subprocess.Popen[str] = start_python(prefix + textwrap.dedent(source), *arguments, **options)
+    return process
 
 
 def run_shell(script, directory, **options):

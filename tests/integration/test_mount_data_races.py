@@ -16,7 +16,9 @@ from pathlib import Path
 
 import pytest
 from conftest import BINARY, REPOSITORY, Cluster, KnownBugError, check_result, wait_until
-from mount_support import mount_cluster, open_as, pause_processes, run_shell, start_python
+from mount_support import (
+    mount_cluster, open_as, pause_processes, run_shell, start_orphan_python, start_python
+)
 from test_mount_kernel_size import get_cached_size
 
 sys.path.insert(0, str(REPOSITORY / "tests/audit"))
@@ -772,7 +774,9 @@ def test_read_into_mapping_ignores_lost_lock_of_other_process(cluster: Cluster, 
         mapping = mmap.mmap(os.open(sys.argv[1] + "/f", os.O_RDWR), 0)
         mapping[0] = 1
         mapping.flush()
-        assert open(sys.argv[1] + "/input", "rb", 0).readinto(mapping) == 8192"""
+        assert open(sys.argv[1] + "/input", "rb", 0).readinto(mapping) == 8192
+        mapping.close()
+        print("read")"""
     (mounts[1] / "input").write_bytes(b"n" * 8192)
     (mounts[1] / "f").write_bytes(b"o" * 8192)
     with mount_cluster(cluster, cluster.directory / "expired") as root:
@@ -784,7 +788,8 @@ def test_read_into_mapping_ignores_lost_lock_of_other_process(cluster: Cluster, 
                 fcntl.lockf(successor, fcntl.LOCK_EX)  # Waits until the first session has expired.
             with pytest.raises(OSError):
                 locker.write(b"x")
-            assert start_python(source, directory).wait(timeout=60) == 0
+            reader = start_orphan_python(source, directory, stdout=subprocess.PIPE)
+            assert reader.communicate(timeout=60)[0] == "read\n"
             fcntl.lockf(locker, fcntl.LOCK_UN)
     assert (mounts[1] / "f").read_bytes() == b"n" * 8192
 

@@ -6,14 +6,13 @@ import mmap
 import os
 import struct
 import subprocess
-import sys
 from pathlib import Path
 from subprocess import PIPE
 
 import pytest
 
 from conftest import list_processes, wait_until
-from mount_support import mount_cluster, open_as, pause_processes, start_python
+from mount_support import mount_cluster, open_as, pause_processes, start_orphan_python, start_python
 
 FIRST_UID = 61000
 
@@ -305,20 +304,21 @@ def test_store_under_lost_lock_fails_after_its_release(descriptors_after_lock_lo
 def test_lost_lock_keeps_stores_of_another_process(descriptors_after_lock_loss):
     locked, _ = descriptors_after_lock_loss["shared"]
     # The second mapping makes the kernel write back through the descriptor that has lost its lock.
-    script = """if True:
-        import mmap, sys
+    source = """
+        import mmap
         with open(sys.argv[1], "r+b", 0) as file, mmap.mmap(file.fileno(), 3) as mapping, mmap.mmap(0, 3):
             mapping[:1] = b"N"
             mapping.flush()
-    """
-    subprocess.run([sys.executable, "-c", script, get_path(locked)], stdin=locked, check=True)
+        print("stored")"""
+    writer = start_orphan_python(source, get_path(locked), stdin=locked, stdout=PIPE)
+    assert writer.communicate(timeout=120)[0] == "stored\n"
     assert read_in_other_process(locked) == b"New"
 
 
 def test_lost_lock_fails_stores_beside_another_process_that_writes(descriptors_after_lock_loss):
     second = descriptors_after_lock_loss["unattributed"][1]
-    command = ["sh", "-c", 'exec 3<>"$0"; echo; read line', get_path(second)]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as other_writer:
+    source = "os.open(sys.argv[1], os.O_RDWR); print(flush=True); sys.stdin.read()"
+    with start_orphan_python(source, get_path(second), stdin=PIPE, stdout=PIPE) as other_writer:
         other_writer.stdout.readline()
         with mmap.mmap(second, 3) as mapping, pytest.raises(OSError):
             mapping[:] = b"bad"
@@ -332,7 +332,7 @@ def check_store_fails_beside_later_mapping(descriptor, is_page_preloaded):
         mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 3)
         print({is_page_preloaded} and mapping[0], flush=True)
         sys.stdin.read() """
-    with mmap.mmap(descriptor, 3) as mapping, start_python(
+    with mmap.mmap(descriptor, 3) as mapping, start_orphan_python(
         source, get_path(descriptor), stdin=subprocess.PIPE, stdout=subprocess.PIPE
     ) as other_process:
         other_process.stdout.readline()
