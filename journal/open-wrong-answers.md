@@ -44,6 +44,8 @@ Page leases, kernel timeouts, pools and migration have removed no cause in full.
 
 ## Ideas that were not built
 
+Those for WRONG27, for the first open in LOSS60 and for the buffer grant in WRONG16 have since been built; see their files.
+
 **LOSS60.** The script had never run outside the namespace. There, with `SCHED_IDLE`, it loses stores beside `chmod`; beside `link` it lost none in 118 rounds.
 
 | Idea | Why not |

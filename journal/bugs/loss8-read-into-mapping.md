@@ -32,7 +32,17 @@
   | The page is also in a pipe | 0; the pipe has all 4,096 | Loads stay wrong until a repair, which would overwrite later stores |
   | The write-back stays unread until the transfer has ended | 4,096 | A delay works. The reader meanwhile waits for the page's lock |
 
-- **Left to try:** that delay in the mount. Each write-back would first search all threads of the registered processes for a read, wait for it, and then fetch the page with `FUSE_NOTIFY_RETRIEVE`.
-  The wait must end within the lease's 2.2 s, and /proc shows no transfer of io_uring or AIO.
+- **Failed attempt: that delay in the mount** ([the patch](../../experiments/delayed-write-back.patch)). Each write-back waited for up to 1.5 s while a thread of an opener was in a read with `O_DIRECT`,
+  and then fetched its pages with `FUSE_NOTIFY_RETRIEVE`. The table has the lost reads from ext4 in `mount/direct_read_into_mapping_is_lost`, in one run of 15 s each at a load average of 200 to 280.
+
+  | Pages dropped by | Read | Unchanged | With the delay | Also for running threads |
+  | --- | --- | --- | --- | --- |
+  | `mmap` | 64 KiB | 16 of 11,287 | 1 of 10,821 | 0 of 22,110 |
+  | `mmap` | 4 MiB | 3 of 77 | 1 of 5 | 0 of 21 |
+  | Another node's write | 64 KiB | 24 of 3,646 | 3 of 180 | 2 of 156 |
+  | Another node's write | 4 MiB | 12 of 35 | 2 of 15 | 8 of 15 |
+
+  /proc shows no system call for a running thread, so the last variant holds each write-back for its whole timeout beside a thread that computes. The losses beside another node were not traced.
+  By the source, a read pins its pages in turn, and the fault of a later one can wait for the very drop that the delay holds up. /proc also shows no transfer of io_uring or AIO. The patch was not kept.
 - **Options not built.** Without `FOPEN_DIRECT_IO`, `read` would come from pages, which can be stale after a pause. A notice with the written range, or a
   comparison of each page with the servers' data, would spare the pages that the other client has not changed, but not the other cases.

@@ -24,7 +24,8 @@ Keeping them in the leader's memory would be shorter, but a failover often comes
 
 **Another user's descendant.** A review found that `flock FILE sudo COMMAND` still overwrote the next holder's data. Before a change or an open for writing, the mount now lists the caller's ancestors
 if another user has a lock. If one of them has set that lock or opened its descriptor, the caller's user depends on it until the unlock (`InheritedLocks`), also across a `remount`.
-All three forms in `mount/lost_lock_does_not_stop_other_user` failed before. It costs one read of /proc for each ancestor. Fencing every user was rejected, because one user's lost lock would stop the whole node.
+All three forms in `mount/lost_lock_does_not_stop_other_user` failed before. It costs one read of /proc for each ancestor. Five older tests used a child of the lock's holder as their unrelated process, and now use an orphan.
+Fencing every user was rejected, because one user's lost lock would stop the whole node.
 
 **Still open** (that script with `--other-node`). For `flock FILE ssh HOST COMMAND`, the writing node gets the same requests as from a program that needs no lock, so no fix is possible.
 The same holds for another user's process that does not descend from the holder. A descriptor that a descendant has opened before the lock is not covered either.

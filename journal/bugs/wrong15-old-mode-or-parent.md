@@ -56,3 +56,8 @@ It now marks the move too, and a search that ends at its limit of attempts leave
 system call is unreadable, still gets the reply after 1 s, because it may hold the mutex that the relocation needs.
 
 **Evidence.** [A minimal FUSE file system](../../experiments/kernel-limits/minimal_file_system.cc) shows on Linux 7.3 that `..` is the old parent whatever the timeouts, and that a moved directory gives `ESTALE` beside an unrelated rename.
+It also shows that a permission check uses the old mode if an invalidation overlaps its `getattr`. Only the reply to a `setattr` is always applied, and that waits for the inode's lock, which the checking caller may hold.
+
+**The link count** is now [refreshed before a removal](wrong95-link-gives-enoent.md).
+
+**The placeholder names** stay by decision, without an attempt. The leader cannot verify that a user's client has a working directory there, so a request for the real names would disclose the names below any private directory to whoever guesses an inode number.

@@ -15,14 +15,15 @@ A second tester found that each new thread's first write could wait for that tim
 process and program name, and not again for the process that opened the file. The timeout is 1 s. The auxiliary vector shows an `exec` that keeps the name, unless the process is untraceable or has no random addresses
 (`test_exported_variable_applies_after_exec_of_same_program`).
 
-**Redirected output.** If the first write of a descriptor comes from another program of the opener's user, the mount reads that program's job in the background and renews the
-capability with it (`test_redirected_output_is_charged_to_exported_job`). A Slurm job is kept. That costs one read of `/proc` for each open for writing, and one for its first write.
-If that job belongs to another user, the program's later metadata requests, such as an `fstat` of its output, give `EPERM`, as its opens do.
+**Redirected output.** If the first write of a descriptor comes from another program of the opener's user, it waits for up to 1 s while the mount reads that program's variables. A job and a buffer grant come with an open, so
+for another job or for write-behind the mount opens the file again, and replaces the descriptor's handle (`SettingsAdoption`). A Slurm job is kept, and another user's job fails the write with `EPERM`.
+A later writer without the variable turns write-behind off, because it has not accepted that risk. A mapping, a lock or a buffer would stay with the old handle, so such a descriptor only renews its capability in the background.
+That costs one read of `/proc` for each open for writing, an inspection before that first write, and an open and a close if the settings differ.
 
-**Remaining.** An exported `FAIRFS_JOB` has no effect on redirected input or on the writes before that renewal, and a nonzero `FAIRFS_WRITE_BEHIND` has none at all, because the job and the
-buffer grant come with the open. The mount cannot see a shell's variables then: `environ_read` (fs/proc/base.c) copies only `mm->env_start` to
+**Remaining.** The variables have no effect on redirected input, whose handle other descriptors share, or on a descriptor to which the shell writes first.
+The mount cannot see a shell's variables: `environ_read` (fs/proc/base.c) copies only `mm->env_start` to
 `mm->env_end`, the block that the `exec` wrote, and a shell keeps later variables on its heap.
-`test_exported_job_applies_to_redirection` and `test_exported_variable_enables_write_behind_for_redirection` are expected to fail.
+`test_exported_job_applies_to_redirection[shell]` is expected to fail.
 
 **Tests.** `tests/integration/test_mount_isolation.py`.
 

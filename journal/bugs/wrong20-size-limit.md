@@ -24,3 +24,9 @@
 
 A mount without a lease cannot exclude that another client has extended the file past a process's `RLIMIT_FSIZE`. With an `i_size` below that limit, `filemap_fault`
 gives `SIGBUS` for those bytes, and `fuse_direct_IO` a false end of file, with no request. With any other, `generic_write_check_limits` fails the append, also with no request.
+
+## Why aliases do not help
+
+[A minimal FUSE file system](../../experiments/kernel-limits/minimal_file_system.cc) with two kernel inodes for one file shows both limits on Linux 7.3. After a change that the mount cannot know,
+`FIONREAD` of an alias with a real size returns the old size without a request, which is as wrong as 2^62 and looks plausible. A store through one alias sends no request, and a mapping of the other misses it,
+so all readable descriptors must share one inode. Aliases for the writers would hide the unbounded size only from their node's other descriptors, while that has a lease. They were not built into the mount.

@@ -10,13 +10,13 @@ average of 196 on 32 cores, 1,000 pages were locked in time in 6 of 6 runs, and 
 **Failed attempt: a limit on dirty pages.** With `max_bytes` of the mount's backing device at 1 MiB, a mapping of 8,000 stored pages was current in 5 of 5 pauses, against none of 5 without it.
 But ten passes of stores over those pages took 10 and 14 s in place of 0.4 and 0.5 s, at a load average above 100, because each pass then writes every page back. It was not kept.
 
-**Options not built.**
+**Failed attempt: an earlier start.** The polls leave a margin of 0.4 s within the lease, so the agent began 0.35 s before its end. At a load average of about 300, a mapping of 1,000 dirty pages was
+current in 1 of 3 pauses with and without that, and one of 8,000 in none of 3. It would also drop the pages of a mount that is merely slow.
 
-- The agent could accept write-backs while the main process is silent. It cannot read only those from the device, and pages whose write-back the main
-  process has already read would each still need a thread.
-- The agent could start before the lease ends. That only widens the margin, and drops the pages of a mount that is merely slow.
+**Not built.** The agent could accept write-backs while the main process is silent. It cannot read only those from the device, and pages whose write-back the main
+process has already read would each still need a thread.
 
-**Why the first option is not complete** (Linux 6.12.124). `invalidate_inode_pages2_range` unmaps the range once, but `filemap_fault` maps a cached page again with no request,
+**Why that is not complete** (Linux 6.12.124). `invalidate_inode_pages2_range` unmaps the range once, but `filemap_fault` maps a cached page again with no request,
 and `fuse_launder_folio` waits for one write-back for each dirty page. So the time grows with the dirty pages, while the leader's wait is fixed. An answer by the agent would also let
 `munmap` return before the data is stored, and a kill of the paused process would then lose it.
 

@@ -6,4 +6,6 @@
   The kernel always applies that reply. The permission check of a `link` is such a `getattr`.
 - **Test.** `test_written_file_can_be_linked_after_removal_of_remote_link`.
 - **Cost.** Until the agent has finished, each `getattr` waits for the node's running writes of the file, for at most 1 s. An untraceable caller's first `fsetxattr` takes that whole second.
-- **Limit.** As with an old mode (WRONG15), the count can stay old after that timeout. It also can with `fs.protected_hardlinks=0`, where `may_linkat` makes no permission check.
+- **Without a permission check,** as with `fs.protected_hardlinks=0`, the count stayed 0. Before it sends such a removal, the mount now has the agent look the file up. The caller holds the file's lock, so no write
+  overlaps that reply. The test asserts the kernel's count, and failed before. It costs one call of the agent for each removal of a name of a file that has another and is open for writing on the node.
+- **Limit.** The count can still be 0 if that call takes over 1 s, or if another node adds the second name during the removal.

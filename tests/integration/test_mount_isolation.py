@@ -74,8 +74,12 @@ def test_exported_variable_applies_to_redirection(
 
 def test_exported_variable_applies_after_exec_of_same_program(cluster: Cluster, mounts: list[Path]) -> None:
     os.setxattr(mounts[0], "user.fairfs.write_behind", b"1MiB")
-    script = 'exec > "$0"; echo header; FAIRFS_WRITE_BEHIND=0 exec bash -c "$1"'
-    command = ["bash", "-c", script, mounts[0] / "f", "printf r >&2; read -n 1; echo data; printf w >&2"]
+    first_source = """import os, sys
+os.dup2(os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT), 1)
+os.write(1, b"header")
+os.execve(sys.executable, [sys.executable, "-c", sys.argv[2]], {"FAIRFS_WRITE_BEHIND": "0"})"""
+    source = "import os; os.write(2, b'r'); os.read(0, 1); os.write(1, b'data'); os.write(2, b'w')"
+    command = [sys.executable, "-c", first_source, mounts[0] / "f", source]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0) as writer:
         assert writer.stderr.read(1) == b"r"
         with pause_storage(cluster):

@@ -41,9 +41,10 @@ with LocalCluster() as cluster:
     elif "--force" in sys.argv:
         cluster.run("umount", "--force", first)
     elif "--system-force" in sys.argv:
-        layers = f"lowerdir={SOURCE_DIRECTORY}/packaging:/sbin"
-        subprocess.run(["mount", "-t", "overlay", "overlay", "-o", layers, "/sbin"], check=True)
-        subprocess.run(["umount", "-f", first], env={"PATH": f"{BUILD_DIRECTORY}/bin:/usr/bin"}, timeout=60)
+        for target, layer in (("/sbin", SOURCE_DIRECTORY / "packaging"), ("/bin", BUILD_DIRECTORY / "bin")):
+            option = f"lowerdir={layer}:{target}"
+            subprocess.run(["mount", "-t", "overlay", "overlay", "-o", option, target], check=True)
+        subprocess.run(["umount", "-f", first], check=True, timeout=60)
     else:
         # The stop makes the two kills simultaneous, as those of a cgroup are.
         for signal_number in (signal.SIGSTOP, signal.SIGKILL):
