@@ -10,4 +10,4 @@
   may be waiting for the mount, which an open is not.
   A first version forgot the reply at that timeout, so the next open did not wait, and the script with `--outside-namespace --chmod` still lost 1 of 34 rounds. The reply now stays recorded
   until the lock is free. The script lost 1 of 44 rounds before these changes, and none of 499 afterwards. `ReplyTrackerTest` has all three cases.
-- **Still open** for such a thread while the file is open on the node or has a waiting `getattr` (`--keep-open`, which lost none of 56 rounds). [The other ideas](../open-wrong-answers.md#ideas-that-were-not-built) were rejected.
+- **Still open** for such a thread while the file is open on the node or has a waiting `getattr` (`--keep-open`, which has not shown it in 410 rounds). [The other ideas](../open-wrong-answers.md#ideas-that-were-not-built) were rejected.
