@@ -28,8 +28,8 @@ It runs on the storage server's main thread, with three threads for copies, chec
 sent all at once, so each disk gets a long run. A worker holds at most 768 MiB, and one job 512 MiB of that.
 
 It reads with the claim's layout and never fetches another, and opens no handle, which would keep a deleted file alive and update its access time.
-Each reply's checksum is recomputed in the task that has verified it, and compared again after the chunk's checksums exist. Data from an old base is covered only from its arrival
-on, so a bit that flips inside a degraded read's decoding is not caught.
+Each reply's checksum is recomputed in the task that has verified it, and compared again after the chunk's checksums exist. Data from an old base is covered in the same way, and
+[its decoding is verified](bugs/wrong720-bit-flip-in-decoding.md).
 
 ## Finding work
 

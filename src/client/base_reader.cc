@@ -64,19 +64,23 @@ BaseReader::Ticket BaseReader::Read(const std::shared_ptr<const BaseMap>& base,
                 std::move(done)});
   for (PlannedPiece& planned : pieces) {
     ChunkPiece piece{base, planned.chunk, planned.range};
-    read->ticket.push_back(chunks_.Read(
-        std::move(piece), request, [this, read, planned = std::move(planned)](Result<Buffer> data) {
-          if (!data) {
-            Cancel(read->ticket);
-            return read->done(ForwardError(data));
-          }
-          size_t index = planned.first_index;
-          for (const ChunkExtent& extent : planned.extents) {
-            read->result[index++] = {extent.file_offset,
-                                     data->Slice(extent.chunk_offset - planned.range.begin, extent.length)};
-          }
-          if (--read->pending_count == 0) read->done(std::move(read->result));
-        }));
+    read->ticket.push_back(
+        chunks_.Read(std::move(piece), request,
+                     [this, read, planned = std::move(planned),
+                      needs_checksums = request.will_be_stored](Result<Buffer> data) {
+                       if (!data) {
+                         Cancel(read->ticket);
+                         return read->done(ForwardError(data));
+                       }
+                       size_t index = planned.first_index;
+                       for (const ChunkExtent& extent : planned.extents) {
+                         BaseData& part = read->result[index++];
+                         part = {extent.file_offset,
+                                 data->Slice(extent.chunk_offset - planned.range.begin, extent.length)};
+                         if (needs_checksums) part.checksum = ComputeChecksum(part.data.view());
+                       }
+                       if (--read->pending_count == 0) read->done(std::move(read->result));
+                     }));
   }
   return read->ticket;
 }

@@ -10,6 +10,7 @@ namespace fairfs {
 struct BaseData {
   uint64_t file_offset = 0;
   Buffer data;
+  uint32_t checksum = 0;  // With StorageRequest::will_be_stored: of `data`, in the task that has verified it.
 };
 
 class BaseReader {

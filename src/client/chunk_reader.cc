@@ -19,6 +19,13 @@ absl::InlinedVector<DiskId, 2> ListHolders(const CodeSetMember& member) {
   return disks;
 }
 
+// The chunks are intact, so another read may succeed.
+Result<Buffer> MakeChangedDataError(const ChunkPiece& piece) {
+  return MakeError(ErrorCode::kUnavailable,
+                   "the data of {} before offset {} has changed in this host's memory",
+                   FormatChunkId(piece.chunk), piece.range.end);
+}
+
 }  // namespace
 
 // One member's piece at the offsets of a read.
@@ -31,6 +38,7 @@ struct ChunkReader::Source {
   DiskId request_disk;
   bool is_late = false;
   std::optional<Buffer> data;
+  std::vector<uint32_t> checksums;             // Of `data`, with StorageRequest::will_be_stored.
   absl::InlinedVector<DiskId, 2> lossy_disks;  // Those that lack the piece or have it damaged.
 
   bool IsExpected() const { return data || (request_id != 0 && !is_late); }
@@ -51,6 +59,7 @@ struct ChunkReader::PendingRead {
   // After a split, `piece` is one part. These are the data before it, and the ends of the later parts.
   std::string earlier_data;
   std::vector<uint64_t> later_ends;
+  uint32_t earlier_checksum = 0;
 
   const ErasureCode& code() const { return piece.base->base().code; }
   RunDecoder::JobChunk GetJobChunk() const { return {request.tag.job, piece.chunk}; }
@@ -106,7 +115,8 @@ uint64_t ChunkReader::Read(ChunkPiece piece, StorageRequest request, Callback<Bu
   read.request.kind = RequestKind::kChunkRead;
   // A stream that pauses between its reads would end the run of its disk.
   read.request.may_be_paced = read.request.may_be_paced && read.request.streaming_unit == 0;
-  if (runs_.empty() || !runs_.JoinRun(DescribeRunReader(read))) StartRead(read);
+  read.may_use_run = !read.request.will_be_stored;  // A run does not verify its result.
+  if (runs_.empty() || !read.may_use_run || !runs_.JoinRun(DescribeRunReader(read))) StartRead(read);
   ScheduleCheck();
   return id;
 }
@@ -298,6 +308,8 @@ void ChunkReader::HandleReply(PendingRead& read, Source& source, Result<StorageR
   source.request_id = 0;
   if (reply) {
     source.data = std::move(reply->payload);
+    if (read.request.will_be_stored && &source != &read.target)
+      source.checksums = ComputeBlockChecksums(source.data->view());
     return AdvanceRead(read);
   }
   const ErrorCode code = reply.error().code;
@@ -316,10 +328,13 @@ void ChunkReader::DecodePiece(PendingRead& read) {
   std::vector<CodedPiece> sources;
   for (const Source& source : read.others) {
     if (source.data && sources.size() < read.code().data_count)
-      sources.push_back({source.chunk.member_index, *source.data});
+      sources.push_back({source.chunk.member_index, *source.data, source.checksums});
   }
   const PieceRequest request{read.target.chunk.member_index, read.target.length};
-  Result<std::vector<CodedPiece>> pieces = DecodePieces(read.code(), sources, {&request, 1});
+  const auto decode = read.request.will_be_stored ? RebuildPieces : DecodePieces;
+  Result<std::vector<CodedPiece>> pieces = decode(read.code(), sources, {&request, 1});
+  if (!pieces && pieces.error().code == ErrorCode::kCorrupt)
+    return CompleteRead(read, MakeChangedDataError(read.piece));
   if (!pieces) return CompleteRead(read, ForwardError(pieces));
   FinishPart(read, std::move(pieces->front().data));
 }
@@ -334,8 +349,13 @@ void ChunkReader::SplitRead(PendingRead& read) {
 
 void ChunkReader::FinishPart(PendingRead& read, Buffer data) {
   if (read.later_ends.empty() && read.earlier_data.empty()) return CompleteRead(read, std::move(data));
+  read.earlier_checksum = ComputeChecksum(data.view(), read.earlier_checksum);
   read.earlier_data += data.view();
-  if (read.later_ends.empty()) return CompleteRead(read, Buffer::CopyFrom(read.earlier_data));
+  if (read.later_ends.empty()) {
+    data = Buffer::CopyFrom(read.earlier_data);
+    if (ComputeChecksum(data.view()) == read.earlier_checksum) return CompleteRead(read, std::move(data));
+    return CompleteRead(read, MakeChangedDataError(read.piece));
+  }
   CancelRequests(read);
   read.piece.range = {read.piece.range.end, read.later_ends.back()};
   read.later_ends.pop_back();

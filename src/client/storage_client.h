@@ -73,6 +73,8 @@ struct StorageRequest {
   std::function<std::optional<Duration>()> get_max_age;
   // For kChunkRead, which reads from `target.disk` at the chunk's `offset`.
   ChunkId chunk;
+  // The bytes will get new checksums, so ChunkReader must notice a bit that flips while it holds them.
+  bool will_be_stored = false;
 };
 
 struct StorageReply {

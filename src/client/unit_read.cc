@@ -261,7 +261,7 @@ StorageReply MergeBaseData(ByteRange range, StorageReply reply, const std::vecto
       const bool has_payload = !reply.payload.empty();
       reply.payload = has_payload ? Buffer::CopyFrom(reply.payload.view()) : Buffer::Allocate(length);
       if (!has_payload) std::memset(reply.payload.data(), 0, length);
-      for (const auto& [offset, data] : parts)
+      for (const auto& [offset, data, checksum] : parts)
         data.view().copy(reply.payload.data() + (offset - range.begin), data.size());
     }
   }
@@ -278,7 +278,7 @@ StorageReply MergeBaseData(ByteRange range, StorageReply reply, const std::vecto
       if (unwritten->end - range.begin > end) break;
     }
   };
-  for (const auto& [offset, data] : parts) {
+  for (const auto& [offset, data, checksum] : parts) {
     const uint64_t begin = offset - range.begin;
     scan_until(begin);
     position = begin + data.size();

@@ -224,7 +224,8 @@ StorageRequest SegmentReader::BuildRead(ByteRange range) {
                          .operation_start_time = executor.GetTime(),
                          .deadline = {executor.GetTime() + kReadTimeout},
                          .source = &job_resources_->source,
-                         .may_be_paced = false};
+                         .may_be_paced = false,
+                         .will_be_stored = true};
   // The worker has many reads in flight. Read-ahead would only pin the zones that the eviction is to free.
   if (is_on_flash_) request.streaming_unit = kNoReadAhead;
   request.target.known_base = GetKnownBase(stripes_.layout().bases, range.begin);
@@ -296,9 +297,8 @@ Coroutine SegmentReader::ReadBase(std::shared_ptr<const BaseMap> base, PiecePart
     if (!MayRetry(read.error(), try_count)) co_return done(ForwardError(read));
     co_await context_.Sleep(ComputeBackoff(context_.executor(), try_count, kFirstRetryDelay, kMaxRetryDelay));
   }
-  for (const auto& [offset, data] : *read) {
-    parts.replies.push_back(
-        {offset, data, ComputeChecksum(data.view()), ClipRanges(needed, {offset, offset + data.size()})});
+  for (const auto& [offset, data, checksum] : *read) {
+    parts.replies.push_back({offset, data, checksum, ClipRanges(needed, {offset, offset + data.size()})});
   }
   done({});
 }

@@ -399,6 +399,28 @@ TEST_F(MigrationScenario, BitFlipInTheWorkerDoesNotReachAChunk) {
   ExpectData(0, first_write_);
 }
 
+TEST_F(MigrationScenario, BitFlipInASourceOfADecodingDoesNotReachAChunk) {
+  StartCluster();
+  ASSERT_OK(cluster_->MigrateFile(0));
+  Run(0, MakeWrite(kLength));
+  bool has_failed = false;
+  bool is_flipped = false;
+  Buffer received;
+  cluster_->network().InterceptOutgoing([&](const InterceptedCall& call) {
+    if (call.request.type != ReadChunkRequest::kType || is_flipped) return;
+    call.done = [&, done = std::move(call.done)](Result<Message> reply) mutable {
+      if (!std::exchange(has_failed, true)) return done(MakeError(ErrorCode::kCorrupt, "injected"));
+      // The first source has been verified, and waits for this one.
+      if (!received.empty() && !std::exchange(is_flipped, true)) received.data()[100] ^= 1;
+      if (reply) received = reply->payload = Buffer::CopyFrom(reply->payload.view());
+      done(std::move(reply));
+    };
+  });
+  ASSERT_OK(cluster_->MigrateFile(0));
+  ASSERT_TRUE(is_flipped);
+  ExpectData(1, first_write_);
+}
+
 TEST_F(MigrationScenario, FileWhosePolicyNamesServersIsRefused) {
   StartCluster();
   ASSERT_OK(cluster_->CreateFile(1, LayoutPolicy{.servers = {ServerId{0}, ServerId{1}}}));
