@@ -14,8 +14,9 @@
 A model tester found two more bugs in this fix.
 
 - **A full restart with a lost page on each member destroyed an intact copy.** One map update ended the merge and demoted a member, which therefore
-  never recorded that its copy was complete. A synced member now records that when its own merge ends. The record is in memory, so a second restart
-  before the repair ends can still lose the segment. Test: `RepairTest.MembersRepairDifferentPagesThatTheReplayFindsLost`.
+  never recorded that its copy was complete. A synced member now records that when its own merge ends. The record was in memory at first, and
+  [is now on the disk](loss12-placeholder-overwrites-copy.md#copies-with-another-digest). Tests: `RepairTest.MembersRepairDifferentPagesThatTheReplayFindsLost`, and
+  `MutualRepairOfLostPagesSurvivesASecondRestart`, which restarts either member or both, twice, before the repair can end.
 - **Reads got `EIO` while the members repaired each other.** The only synced member answered although the other had the data. The error is now
   retryable while the group has another member. Cost: the `EIO` of a page that is really lost comes only after the backfill. Test:
   `test_two_damaged_pages_give_eio.py`.

@@ -54,4 +54,4 @@
 - **Tests.** `RetriedWriteTest.RepairOfALostPageWaitsForAFailedReplacement` and `DrainOfTheFailedDisksEndsTheWaitForALostPage`.
 - **Cost.** Meanwhile the group counts as having one full copy, although the replacement has every other object, and writes to that object wait.
 - **Rejected.** Always waiting is simpler, but makes the replacement's own writes unreadable while the former member is down, which `LostPageIsMergedFromTheFormerMemberAndTheReplacement` forbids.
-- **What is not recoverable.** If the page is lost while the replacement is rewriting that very object, after it has dropped extents, no disk is known to have its latest writes. The segment gives `EIO`, as for any damage to an only copy.
+- **What remains** is [LOSS720](loss720-page-lost-during-rewrite.md).

@@ -7,7 +7,9 @@
 - **Tests.** `DiskFaultTest.TransientReadErrorsOfTheOnlyCopyLoseNothing`; `StoreDamageTest.CleanerWaitsForTransientReadErrorsToEnd`.
 - **Cost.** Bad sectors in a page and its parity delay the object for 10 s, and the disk's other writes too if a write needs that page. A bad sector
   delays the cleaner by 10 s.
-- **Remaining.** A block that fails for over 10 s while the rest of the disk works counts as lost, even if it would recover later.
+- **Remaining** (LOSS723, `DiskFaultTest.KnownIssueLongReadErrorsOfTheOnlyCopyLoseItsIndexPage`). An index page, or a block that the cleaner moves, counts as lost if it fails for over 10 s while the rest of the disk works.
+  Waiting without a limit would stop the disk's log behind one bad sector, and a longer limit only moves the boundary. A fix would keep the page's zones allocated, and let the disk restore its own placeholder
+  as a former member does. That needs two versions of one object in the index, and was not tried.
 
 A model tester found two more bugs in this fix.
 

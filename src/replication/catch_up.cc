@@ -398,10 +398,17 @@ class CatchUp {
       Result<void> result;
       if (!uncommitted.empty()) {
         GetHistory().RecordRemoval(object);
+        Record record = DiscardRecord{object, uncommitted};
+        // This copy then stays usable if the source loses its page. That needs all extents in one listing, or
+        // a write could be discarded in part.
+        if (!source->is_page_lost && offset == 0 && end == kMaxFileSize) {
+          record = ReplaceExtentsRecord{
+              {object, uncommitted},
+              SubtractExtents(source->extents, SubtractExtents(source->extents, uncommitted))};
+        }
         // Discarding uncovers ranges that need the source's older data, so the page is compared again.
-        result = co_await AwaitCallback<void>([&](auto resume) {
-          AppendRecord(DiscardRecord{object, std::move(uncommitted)}, std::move(resume));
-        });
+        result = co_await AwaitCallback<void>(
+            [&](auto resume) { AppendRecord(std::move(record), std::move(resume)); });
       } else {
         WriteRecord record = ComparePage(*source, *plan, missing);
         // The generation comes with the last holes, because it marks the truncation as done.
@@ -670,8 +677,8 @@ class CatchUp {
       StartWaitingBatches(std::exchange(queue, nullptr));
     });
     queue = fetch_queue_.lock();
-    const auto append = [&](std::vector<Piece> pieces, Buffer payload, Callback<void> appended) {
-      WriteRecord record{.object = object, .pieces = std::move(pieces)};
+    const auto append = [&](FetchReply reply, Buffer payload, Callback<void> appended) {
+      WriteRecord record{.object = object, .pieces = std::move(reply.pieces)};
       const auto& requests = source == source_ ? requests_ : holder_requests_;
       for (const Piece& piece : record.pieces) {
         const auto request = requests.find(piece.extent.version);

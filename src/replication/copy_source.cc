@@ -1,6 +1,7 @@
 #include "replication/copy_source.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/checksum.h"
 #include "replication/extent_diff.h"
@@ -25,7 +26,15 @@ Result<void> ValidateRanges(const std::vector<ByteRange>& ranges) {
 }
 
 // Gives the older pieces of `reply` the version of `request`, and fills the rest of its ranges with holes.
-void ReplaceVersions(const FetchRequest& request, FetchReply& reply) {
+void ReplaceVersions(const Store& store, const FetchRequest& request, FetchReply& reply) {
+  std::set<Version> old_versions;
+  for (const Piece& piece : reply.pieces) {
+    if (piece.extent.version < request.version) old_versions.insert(piece.extent.version);
+  }
+  // An uncommitted write becomes visible here, so its retry must not apply it again.
+  for (const RequestEntry& entry : store.ListRequests(request.object.group)) {
+    if (old_versions.contains(entry.version)) reply.requests.push_back(entry);
+  }
   std::vector<Extent> ranges;
   for (const auto& [begin, end] : request.ranges) {
     if (begin < reply.end)
@@ -115,7 +124,7 @@ Coroutine ReadPieces(DiskContext& disk, FetchRequest request, ReplyCallback<Fetc
     reply.pieces.push_back({part.extent, ComputeBlockChecksums(part.data.view())});
     buffers.push_back(part.data);
   }
-  if (restores_page) ReplaceVersions(request, reply);
+  if (restores_page) ReplaceVersions(disk.GetStore(), request, reply);
   done(WithPayload<FetchReply>{std::move(reply), JoinBuffers(buffers)});
 }
 

@@ -64,13 +64,13 @@ Coroutine FetchExtents(std::shared_ptr<GroupContext> group, DiskId source, JobId
     request.id = 0;
     if (!reply) co_return done(ForwardError(reply));
     Result<void> result = VerifyPayload(reply->body.pieces, reply->payload);
+    const uint64_t end = reply->body.end;
     if (result && !reply->body.pieces.empty()) {
       result = co_await AwaitCallback<void>([&](auto resume) {
-        consume(std::move(reply->body.pieces), std::move(reply->payload), std::move(resume));
+        consume(std::move(reply->body), std::move(reply->payload), std::move(resume));
       });
     }
     if (!result) co_return done(std::move(result));
-    const uint64_t end = reply->body.end;
     std::erase_if(request.ranges, [end](ByteRange range) { return range.end <= end; });
     if (!request.ranges.empty()) request.ranges.front().begin = std::max(request.ranges.front().begin, end);
   }

@@ -5,11 +5,12 @@
 
 #include "common/coroutine.h"
 #include "replication/group_context.h"
+#include "replication/peer_messages.h"
 
 namespace fairfs {
 
 // Receives one verified reply, of at most kMaxBatchExtentCount pieces and kMaxStripeUnit bytes.
-using PieceConsumer = absl::AnyInvocable<void(std::vector<Piece>, Buffer, Callback<void>)>;
+using PieceConsumer = absl::AnyInvocable<void(FetchReply, Buffer, Callback<void>)>;
 
 // Passes what `source` now has in the ranges of `extents`, at most kMaxBatchExtentCount, to `consume`. That
 // takes one reply if it fits. `lost_version` is FetchRequest::version.

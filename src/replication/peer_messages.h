@@ -135,6 +135,8 @@ struct FetchReply {
   std::vector<Piece> pieces;    // Damaged blocks are lost pieces.
   uint64_t end = kMaxFileSize;  // The parts of the ranges from here on did not fit in the reply.
   Duration server_time{};       // From the arrival of the request to this reply.
+  // Of the writes whose pieces have got FetchRequest::version. The receiver may never have seen them.
+  std::vector<RequestEntry> requests;
 };
 
 // Returns a snapshot of `ranges`, committed or not, with its versions. A disk that has left the group

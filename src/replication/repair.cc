@@ -27,11 +27,11 @@ Coroutine RestoreFromDisk(std::shared_ptr<GroupContext> group, DiskId source, Ob
                           std::vector<Extent>& damaged, Callback<bool> done) {
   std::vector<Extent> restored;
   std::vector<Extent> matching;
-  const auto rewrite = [&](std::vector<Piece> pieces, const Buffer& payload, Callback<void> rewritten) {
-    WriteRecord record{.object = object};
+  const auto rewrite = [&](FetchReply reply, const Buffer& payload, Callback<void> rewritten) {
+    WriteRecord record{.object = object, .requests = std::move(reply.requests)};
     std::vector<Buffer> parts;
     uint64_t position = 0;
-    for (Piece& piece : pieces) {
+    for (Piece& piece : reply.pieces) {
       const Buffer data = payload.Slice(position, piece.GetPayloadLength());
       position += data.size();
       // Any other version may be uncommitted.

@@ -59,6 +59,12 @@ Result<void> ValidateMoves(std::span<const Move> moves) {
   return {};
 }
 
+Result<void> ValidateExtents(const std::vector<Extent>& extents) {
+  for (const Extent& extent : extents)
+    FAIRFS_RETURN_IF_ERROR(ValidateFileRange(extent.offset, extent.length));
+  return {};
+}
+
 Result<void> ValidatePieces(const WriteRecord& record) {
   for (const auto& [extent, checksums] : record.pieces) {
     FAIRFS_RETURN_IF_ERROR(ValidateFileRange(extent.offset, extent.length));
@@ -94,9 +100,10 @@ Result<void> ValidateRecord(const Record& record) {
                          kMaxCodeSetCount);
     }
   } else if (const auto* discard = std::get_if<DiscardRecord>(&record)) {
-    for (const Extent& extent : discard->extents) {
-      FAIRFS_RETURN_IF_ERROR(ValidateFileRange(extent.offset, extent.length));
-    }
+    return ValidateExtents(discard->extents);
+  } else if (const auto* replace = std::get_if<ReplaceExtentsRecord>(&record)) {
+    FAIRFS_RETURN_IF_ERROR(ValidateExtents(replace->discard.extents));
+    return ValidateExtents(replace->replacements);
   }
   return {};
 }

@@ -32,6 +32,7 @@ const ObjectId* FindModifiedObject(const LogEntry& entry) {
   const auto* record = std::get_if<Record>(&entry);
   if (const auto* write = std::get_if<WriteRecord>(record)) return &write->object;
   if (const auto* discard = std::get_if<DiscardRecord>(record)) return &discard->object;
+  if (const auto* replace = std::get_if<ReplaceExtentsRecord>(record)) return &replace->discard.object;
   if (const auto* evict = std::get_if<EvictExtentsRecord>(record)) return &evict->object;
   return nullptr;
 }
@@ -162,6 +163,13 @@ Result<void> Index::ApplyRecord(const Record& record, std::span<const DiskRange>
   } else if (const auto* discard = std::get_if<DiscardRecord>(&record)) {
     RecordRemoval(discard->object);
     return objects_.ApplyDiscard(*discard);
+  } else if (const auto* replace = std::get_if<ReplaceExtentsRecord>(&record)) {
+    WriteRecord replacement{.object = replace->discard.object};
+    // No file has id 0, so each object keeps its complete epoch.
+    RecordRemoval({replacement.object.group});
+    FAIRFS_RETURN_IF_ERROR(objects_.ApplyDiscard(replace->discard));
+    for (const Extent& extent : replace->replacements) replacement.pieces.push_back({extent});
+    if (!replacement.pieces.empty()) return ApplyRecord(replacement, {});
   } else if (const auto* drop_object = std::get_if<DropObjectRecord>(&record)) {
     RecordRemoval(drop_object->object);
     DropObjects(drop_object->object, drop_object->object);

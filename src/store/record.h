@@ -79,8 +79,8 @@ struct AcknowledgeLossRecord {};
 
 // States that the disk holds every write that the group committed before `epoch`. Any copy of the disk that
 // has this record also has those writes, so the statement is true for an old image and after a lost tail.
-// It is withdrawn by lost records, and by each DiscardRecord, DropObjectRecord or DropGroupRecord of the
-// group.
+// It is withdrawn by lost records, and by each DiscardRecord, ReplaceExtentsRecord, DropObjectRecord or
+// DropGroupRecord of the group.
 struct CompleteEpochRecord {
   GroupId group;
   Epoch epoch;
@@ -149,9 +149,18 @@ struct LostEpochsRecord {
   uint64_t lost_version = 0;
 };
 
+// Applies `discard`, and stores `replacements` as holes and lost pieces. They are all committed extents that
+// the discarded bytes had overwritten, so the object still accounts for each committed write that it has
+// received.
+struct ReplaceExtentsRecord {
+  DiscardRecord discard;
+  std::vector<Extent> replacements;
+};
+
 using Record = std::variant<WriteRecord, DiscardRecord, DropObjectRecord, DropGroupRecord, DeleteFilesRecord,
                             RequestsRecord, AcknowledgeLossRecord, CompleteEpochRecord, JoinFileSystemRecord,
                             WitnessLogRecord, CommittedVersionsRecord, EmptyJoinRecord, StaleObjectRecord,
-                            DeleteChunksRecord, EvictExtentsRecord, ExpireEvictionsRecord, LostEpochsRecord>;
+                            DeleteChunksRecord, EvictExtentsRecord, ExpireEvictionsRecord, LostEpochsRecord,
+                            ReplaceExtentsRecord>;
 
 }  // namespace fairfs

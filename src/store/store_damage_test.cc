@@ -174,6 +174,22 @@ TEST_F(StoreDamageTest, CompleteEpochSurvivesRestartsUntilRecordsAreLostOrRemove
   EXPECT_EQ(store->GetCompleteEpoch(kObject.group), Epoch{0});
 }
 
+TEST_F(StoreDamageTest, ReplacedExtentsAreLostAndKeepTheCompleteEpochOfTheirObject) {
+  WritePieces(1);
+  ASSERT_OK(Append(CompleteEpochRecord{kObject.group, Epoch{7}}));
+  const Extent stored = PlanRead(kObject)->extents.front().extent;
+  const Extent older{stored.offset, stored.length, {Epoch{}, 1}};
+  ASSERT_OK(Append(ReplaceExtentsRecord{{kObject, {stored}}, {older}}));
+  for (int restart = 0; restart < 3; ++restart) {
+    const PlannedExtent planned = PlanRead(kObject)->extents.front();
+    EXPECT_TRUE(planned.is_lost());
+    EXPECT_EQ(planned.extent.version, older.version);
+    EXPECT_EQ(store->GetCompleteEpoch(kObject.group), Epoch{0});
+    EXPECT_EQ(store->FindCompleteEpoch(kObject), Epoch{7});
+    ASSERT_OK(Open());
+  }
+}
+
 TEST_F(StoreDamageTest, DamageInTheLastCommitOfAnIdleDiskIsReported) {
   WritePieces(3);
   const uint64_t durable_sequence = store->GetDurableSequence();

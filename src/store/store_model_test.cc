@@ -107,6 +107,10 @@ class Model {
   void ApplyAlternative(const ExpireEvictionsRecord& /*record*/) {}
   void ApplyAlternative(const LostEpochsRecord& /*record*/) {}
 
+  void ApplyAlternative(const ReplaceExtentsRecord& /*record*/) {
+    ADD_FAILURE() << "the model has no lost pieces";
+  }
+
   ModelState state_;
 };
 

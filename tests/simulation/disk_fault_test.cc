@@ -1,5 +1,6 @@
 // Disks that fail their reads or hang, and servers that are paused.
 #include <gtest/gtest-spi.h>
+
 #include "simulation/scenario.h"
 #include "store/format.h"
 
@@ -41,6 +42,21 @@ TEST_F(DiskFaultTest, TransientReadErrorsOfTheOnlyCopyLoseNothing) {
     RunFor(30s);
     ExpectData(2, first_write_);
   }
+}
+
+// LOSS723, expected to fail.
+TEST_F(DiskFaultTest, KnownIssueLongReadErrorsOfTheOnlyCopyLoseItsIndexPage) {
+  StartCluster();
+  EmptyCaches();
+  FailReadsFrom(*primary_, store::kFirstZoneAddress);
+  WipeDisks(*secondary_);
+  Submit(2, MakeRead());
+  RunFor(15s);
+  primary_->disks().front().SetFailingReads(nullptr);
+  RunFor(60s);
+  const Operation read = cluster_->WaitForOperation(Submit(1, MakeRead()), 60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read.IsSuccessful()), "IsSuccessful");
+  cluster_.reset();  // The history checker reports the same error.
 }
 
 TEST_F(DiskFaultTest, DiskThatCannotReadGoesOfflineAndDelaysNoReadOfTheEnd) {

@@ -1,4 +1,6 @@
 // Every repair ends: with tiny extents, damaged blocks and damaged index pages.
+#include <gtest/gtest-spi.h>
+
 #include "replication/group_recovery.h"
 #include "replication/peer_messages.h"
 #include "simulation/scenario.h"
@@ -633,6 +635,29 @@ class RetriedWriteTest : public RepairTest {
   }
 };
 
+TEST_F(RepairTest, WriteThatAFormerMemberRestoresIsNotAppliedAgain) {
+  StartCluster();
+  EmptyCaches();
+  RunFor(1s);
+  CorruptIndexPage(*secondary_);
+  DropMessages(ReplicateRequest::kType, /*is_reply=*/false, *secondary_);
+  const OperationId retried_write = Submit(0, MakeWrite());
+  RunFor(100ms);
+  primary_->Kill();
+  HealNetwork();
+  CutLinks(GetClient(0), [](const SimulatedHost& host) { return host.name().starts_with("storage"); });
+  RunFor(30s);
+  primary_->Start();
+  RunFor(10s);
+  ExpectData(1, retried_write);
+  const OperationId later_write = Run(1, MakeWrite()).id;
+  ASSERT_TRUE(IsPending(retried_write));
+  HealNetwork();
+  ExpectSuccess(retried_write);
+  ExpectData(1, later_write);
+  ExpectIntactReplicas();
+}
+
 TEST_F(RetriedWriteTest, SurvivesALostPage) {
   for (const Duration outage : {0s, 60s}) {
     SCOPED_TRACE(fmt::format("outage of {} s", ConvertToSeconds(outage)));
@@ -723,6 +748,68 @@ TEST_F(RetriedWriteTest, FormerMemberRestoresALostPageIfTheReplacementHasAnOldCo
   LosePage(60s, /*extent_count=*/2);
   ExpectRange(2 * kLength, kLength, write);
   ExpectIntactReplicas();
+}
+
+class RewrittenCopyTest : public RetriedWriteTest {
+ protected:
+  // Only the primary applies `uncommitted`. It later returns as the replacement, and must undo that. Returns
+  // a write that only it has after the other member has lost its page.
+  OperationId LosePageDuringRewrite(const Operation& uncommitted) {
+    StartCluster({.storage_host_count = 3});
+    EmptyCaches();
+    RunFor(1s);
+    DropMessages(ReplicateRequest::kType, /*is_reply=*/false, *secondary_);
+    Submit(2, uncommitted);
+    RunFor(100ms);
+    GetClient(2).Kill();
+    StorageHost& replacement = *primary_;
+    replacement.Kill();
+    HealNetwork();
+    // The leader would repeat a truncation.
+    cluster_->network().AddDeliveryFilter(
+        [this, end = cluster_->scheduler().GetTime() + 70s](const Envelope& envelope, Delivery& delivery) {
+          delivery.is_dropped |=
+              envelope.type == TruncateObjectsRequest::kType && cluster_->scheduler().GetTime() < end;
+        });
+    RunFor(30s);
+    const ClusterMap map = cluster_->GetStatus().value().map;
+    EXPECT_EQ(map.groups.at(0).CountSyncedMembers(), 2);
+    primary_ = &GetMemberHost(map, 0);
+    secondary_ = &GetMemberHost(map, 1);
+    secondary_->Kill();
+    DropMessages(FetchRequest::kType, /*is_reply=*/false, *primary_);
+    RunFor(3s);
+    replacement.Start();
+    const OperationId write = Run(1, MakeWrite(2 * kLength)).id;
+    RunFor(20s);  // The backfill starts after 15 s.
+    const ClusterMap later_map = cluster_->GetStatus().value().map;
+    const GroupInfo& group = *later_map.FindGroup(group_);
+    const DiskInfo& disk = later_map.disks[group.members.front().disk.value];
+    const ObjectId object = cluster_->ListObjects(later_map, group, disk.id).value().at(0).object;
+    const ListExtentsRequest listing{{disk.id, group.id, group.epoch}, object};
+    RestartWithLostPage(cluster_->CallServer(disk.address, listing).value().extents.size());
+    HealNetwork();
+    RunFor(60s);
+    secondary_->Start();
+    RunFor(10s);
+    return write;
+  }
+};
+
+TEST_F(RewrittenCopyTest, ReplacementThatDiscardsAWriteKeepsTheLaterOnes) {
+  const OperationId write = LosePageDuringRewrite(MakeWrite());
+  ExpectRange(0, kLength, first_write_);
+  ExpectRange(2 * kLength, kLength, write);
+  ExpectIntactReplicas();
+}
+
+// LOSS720, expected to fail.
+TEST_F(RewrittenCopyTest, KnownIssueReplacementThatUndoesATruncationLosesTheLaterWrites) {
+  const OperationId write = LosePageDuringRewrite(MakeTruncation(3 * kLength));
+  const Operation read = cluster_->WaitForOperation(Submit(1, MakeRead(2 * kLength)), 60s);
+  const std::vector<DataRun> expected{{2 * kLength, kLength, write}};
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read.runs == expected), "expected");
+  cluster_.reset();  // The history checker reports the same error.
 }
 
 // Only the former member has the first write, and only the first replacement the second.
