@@ -41,7 +41,7 @@ Until then `find --damaged` lists the file. Bytes outside all bases are never re
 | **A commit needs its groups** | It replaces a retired base by one that can never be retired | 377 |
 | A loss prevents the retirement | The empty object reports no remaining data | 46 |
 
-The model's leader knows of a failure at once. The real one needs about a second, in which a reopening can still expose the lost group's units. They then give `EIO`.
+The model's leader knows of a failure at once. The real one needs about a second, in which a reopening can still expose the lost group's units. They then give `EIO` (LOSS721).
 A commit [no longer can](bugs/loss604-loss605-j5-accepted-loss-misjudges-copies.md).
 
 ## Evictions in the replica groups

@@ -13,4 +13,4 @@
 **Cost.** An overwrite from after the backup that was lost with that group now reads as the base's bytes instead of `EIO`, as it did for the segment's other groups: only the lost metadata and the lost disks knew of it.
 The audit of a deleted file waits for the listing of chunks.
 
-**Open.** A backup without digests, or from before metadata format 6, cannot tell which data the objects had, so such a file can still give `EIO`. So does one that had a writer at a migration after the backup.
+**Open** (LOSS722, `KnownIssueBackupOfFormat5NeedsTheGroupsThatKeepTheRecords`). A backup without digests, or from before metadata format 6, cannot tell which data the objects had, so such a file can still give `EIO`. So does one that had a writer at a migration after the backup.

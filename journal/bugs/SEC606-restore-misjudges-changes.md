@@ -17,7 +17,10 @@ that it had (`ObjectSummary::extent_digest`). `metadata backup` compares its two
 
 ## Still open: WRONG620 with a backup of 0.4.0
 
-`expiry/restore_of_released_backup_changes_unchanged_file` shows it. Such a backup has one digest for each object: the sum over its extents and its eviction records. A record's term is a hash of its version.
+The records that 0.4.0 has left pending at the upgrade no longer expire in objects that have data (`ExpiryRecord::is_from_format_5`), at 44 bytes each until the segment migrates again.
+`expiry/restore_of_released_backup_changes_unchanged_file` failed without that. What remains is a record that 0.4.0 itself expired after the backup (`KnownIssueExpiryAfterABackupOfFormat5ChangesTheModificationTime`).
+
+Such a backup has one digest for each object: the sum over its extents and its eviction records. A record's term is a hash of its version.
 That version is only in the attempt, which is erased when the evictions end, and in the record. After the expiry, neither the backup nor a disk has it, and an overwrite of the same bytes also changes only the digest.
 The audit therefore cannot tell the two apart, and reports a change. These alternatives were analysed, and not built:
 
@@ -26,6 +29,5 @@ The audit therefore cannot tell the two apart, and reports a change. These alter
 | Assume no change if a record may have expired | A changed file would regain its time and set-id bits (SEC606) |
 | Solve the digest for the record's version | Some version fits nearly any difference, so a plausibility test on it would accept some changed files. It fails for two records |
 | Compare the extents' epochs with the backup's | Writes from before and after the backup share an epoch, unless the group has changed in between |
-| Keep the records of objects that have data | 0.4.0 expires records itself, so this covers only those that it left pending at the upgrade. Appended objects would keep a record for ever |
 
 A backup that is made after the upgrade is not affected.

@@ -19,7 +19,7 @@ If the only surviving full copy is an old image, reopened units now give `EIO` w
 **Rejected.** Keeping each object's snapshot version in the base would be exact, but takes 16 bytes for each group of each base, and existing bases lack it.
 Sending all evictions again needs a scan of every layout while the group waits.
 
-**Still open.** A reopening covers every group that the leader takes for available. So if both disks of one fail about a second before a write to another group of that base, or at any time after it, the units
+**Still open** (LOSS721, `KnownIssueWriteToAnotherGroupExposesTheUnitsOfALostOne`). A reopening covers every group that the leader takes for available. So if both disks of one fail about a second before a write to another group of that base, or at any time after it, the units
 of the lost group give `EIO`. A reopening for each group would end both cases, but logs the layout up to 512 times for one base.
 
 ## An old copy undid a truncation
@@ -28,15 +28,6 @@ of the lost group give `EIO`. A reopening for each group would end both cases, b
 
 **Cause.** Only the lost disks had the truncation's hole, and `MayPrecedeBase` applies only inside a base.
 
-**Fix.** No valid data lies past an exact size. So before a file with an exact size gets a writer or grows, the leader truncates it to that size, once after each loss of a group of its last segment (`TrimOldData`).
-No new segment uses a group with an accepted loss, which may have the object of a removed segment.
+**Fix.** See [the replay of truncations](loss605-wrong714-replay-of-truncations.md). No new segment uses a group with an accepted loss, which may have the object of a removed segment.
 
 **Tests.** `LostGroupTest.{OldCopyDoesNotUndoTheTruncationOfAClosedFile, NewSegmentDoesNotInheritTheOldCopyOfARemovedOne}`, and `restore/accept_loss_undoes_truncation`.
-
-**Costs.** 8 bytes in each inode. An open for writing of a file that was ever truncated or restored reads its last layout. The extra truncation waits for the groups of that segment,
-and if it finds old data, the restore of an earlier backup treats it like any other (WRONG714).
-
-**Still open** (`restore/accept_loss_undoes_truncation --open`). A file that has a writer during `accept-loss` has no exact size, and data past its logged size may be acknowledged.
-By reading, the same holds for a file that awaits the audit of a restore, and for an unmigrated hole that a file got after its truncation and before the loss.
-Repeating the logged truncations was rejected. A write does not raise an object's generation, and a truncation skips the objects without data past its size. So a low generation does not prove that
-the data is old, and the repetition would destroy the only copy of later writes. An exact rule needs each truncation's version in each object, kept by the leader.

@@ -11,4 +11,4 @@ Truncating at each open for reading would have missed those, and would have made
 
 **Tests.** `LostGroupTest.ReaderGetsNoOldDataPastTheSizeOfAClosedFile`, and `restore/emptied_file_is_unreadable_after_accept_loss`, which fails without the fix.
 
-**Costs.** A read from such a group needs a size query if it ends past the size that the client knows to be settled. The cases in which the size itself is wrong remain LOSS605.
+**Costs.** A read from such a group needs a size query if it ends past the size that the client knows to be settled.

@@ -76,8 +76,14 @@ void BaseRewriter::ReviewFile(FileId file) {
     const std::vector<SegmentLayout> segments =
         LoadSegments(transaction, *inode, record->first_index, uint64_t{1} << 32, kRewritePageSegmentCount,
                      ScanOrder::kAscending);
+    FileState& state = files_.at(file);
+    const bool is_logged_again = std::exchange(state.revision, record->revision) != record->revision;
+    if (is_logged_again) state.checked_end_index = 0;
     for (const SegmentLayout& layout : segments) {
       if (HasHeavilyTruncatedBase(layout)) return StartCommand({file, layout.index});
+      if (layout.index < state.checked_end_index || !HasReopenedBase(layout)) continue;
+      // The write of a recent reopening may yet arrive, and make the new base unnecessary.
+      return is_logged_again ? ScheduleReview(file, kTruncationDelay) : StartCommand({file, layout.index});
     }
     if (segments.size() == kRewritePageSegmentCount && segments.back().index != UINT32_MAX) {
       record->first_index = segments.back().index + 1;
@@ -110,6 +116,8 @@ void BaseRewriter::SendCommand(const Address& address, const MigrateSegmentReque
               lifetime_.Guard([this, address, request](const Result<MigrateSegmentReply>& reply) {
                 if (reply && !reply->is_complete) return SendCommand(address, request);
                 const FileId file = request.segment.file;
+                if (reply || reply.error().code == ErrorCode::kUnsupported)
+                  files_.at(file).checked_end_index = uint64_t{request.segment.index} + 1;
                 // Also after a success, which need not have replaced the base.
                 ScheduleReview(file, ComputeBackoff(executor_, files_.at(file).command_count++,
                                                     kFirstRetryDelay, kMaxRetryDelay));

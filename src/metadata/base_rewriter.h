@@ -1,4 +1,5 @@
-// Makes storage servers encode truncated bases again. Runs on the leader.
+// Makes storage servers encode truncated bases again, and reopened ones without a later write. Runs on the
+// leader.
 #pragma once
 
 #include <set>
@@ -20,6 +21,10 @@ class BaseRewriter {
     std::optional<TimePoint> due_time;  // Absent while a command is in progress.
     uint32_t command_count = 0;         // For `segment_index`.
     uint32_t segment_index = 0;
+    uint64_t revision = 0;  // Of the RewriteRecord, at the last review.
+    // Since then, a command has succeeded or been refused for each segment with a reopened base below this
+    // index.
+    uint64_t checked_end_index = 0;
   };
 
   void RunStep();

@@ -73,6 +73,7 @@ void TruncateSegmentBases(Transaction& transaction, Inode& inode, uint32_t index
   for (BaseRecord& base : TruncateBases(layout->bases, size, GetLastBaseId(transaction)))
     RetireBase(transaction, inode.GetId(), index, std::move(base));
   AccountForTruncatedBases(transaction, inode, old_bases.bases, *layout);
+  if (HasReopenedBase(*layout)) LogRewrite(transaction, inode.GetId(), index);
   StoreSegment(transaction, inode, *layout);
 }
 

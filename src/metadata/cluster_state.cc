@@ -264,6 +264,13 @@ void ClusterState::RaiseExpiryFloors(const std::set<GroupId>& ids) {
   SubmitChanges(std::move(changes));
 }
 
+void ClusterState::FinishTruncationReplay(GroupId id, uint64_t lost_version) {
+  GroupInfo group = map_.groups.at(id.value);
+  if (group.lost_version != lost_version || !group.NeedsTruncationReplay()) return;
+  group.replayed_lost_version = lost_version;
+  SubmitChanges({.groups = {std::move(group)}});
+}
+
 Result<void> ClusterState::AttachGroups(const AttachGroupsRequest& request) {
   Result<std::vector<GroupInfo>> groups =
       PlanAttachment(map_, controller_, first_epoch_, request.required_disks);

@@ -32,6 +32,8 @@ class ClusterState {
   Result<void> AttachGroups(const AttachGroupsRequest& request);
   // Starts an epoch with a new GroupInfo::expiry_version, unless a member is down or is being replaced.
   void RaiseExpiryFloors(const std::set<GroupId>& ids);
+  // Does nothing if the group has had another loss since `lost_version`.
+  void FinishTruncationReplay(GroupId id, uint64_t lost_version);
   void AdoptDisk(uint64_t uuid) { controller_.AdoptDisk(uuid); }
   bool is_awaiting_attachment() const { return is_awaiting_attachment_; }
   // See Counters. Meanwhile no table is created or changed, and no disk that is up is removed.

@@ -12,7 +12,7 @@ Result<DiskId> FindCompleteMember(const GroupInfo& group) {
   const auto member = std::ranges::find_if(group.members, [&](const GroupMember& candidate) {
     return candidate.is_synced && std::ranges::count(group.incomplete_disks, candidate.disk) == 0;
   });
-  if (member == group.members.end() || group.is_merging || IsDetached(group))
+  if (member == group.members.end() || group.is_merging || IsDetached(group) || group.NeedsTruncationReplay())
     return MakeError(ErrorCode::kUnavailable, "no member of group {} is known to be complete", group.id);
   return member->disk;
 }

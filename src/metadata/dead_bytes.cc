@@ -17,14 +17,13 @@ uint64_t SumTruncatedBytes(std::span<const BaseRecord> bases) {
 // A truncation removes a base without remaining data, but those of earlier releases did not.
 bool CanBeRewritten(const BaseRecord& base) { return GetBaseDataEnd(base) != 0; }
 
-void LogRewrite(Transaction& transaction, const Inode& inode, uint32_t first_index) {
-  std::string key = MakeKey(Table::kRewrite, inode.GetId());
-  if (const auto record = transaction.Get<RewriteRecord>(key))
-    first_index = std::min(first_index, record->first_index);
-  transaction.Put(std::move(key), RewriteRecord{first_index});
-}
-
 }  // namespace
+
+void LogRewrite(Transaction& transaction, FileId file, uint32_t index) {
+  std::string key = MakeKey(Table::kRewrite, file);
+  const RewriteRecord record = transaction.Get<RewriteRecord>(key).value_or(RewriteRecord{index});
+  transaction.Put(std::move(key), RewriteRecord{std::min(index, record.first_index), record.revision + 1});
+}
 
 void AccountForTruncatedBases(Transaction& transaction, Inode& inode, std::span<const BaseRecord> old_bases,
                               const SegmentLayout& layout) {
@@ -36,12 +35,18 @@ void AccountForTruncatedBases(Transaction& transaction, Inode& inode, std::span<
     inode.truncated_base_bytes -= std::min(inode.truncated_base_bytes, old_bytes);
     inode.truncated_base_bytes += new_bytes;
   });
-  if (HasHeavilyTruncatedBase(layout)) LogRewrite(transaction, inode, layout.index);
+  if (HasHeavilyTruncatedBase(layout)) LogRewrite(transaction, inode.GetId(), layout.index);
 }
 
 bool HasHeavilyTruncatedBase(const SegmentLayout& layout) {
   return std::ranges::any_of(layout.bases.bases, [](const BaseRecord& base) {
     return CanBeRewritten(base) && IsHeavilyTruncated(base);
+  });
+}
+
+bool HasReopenedBase(const SegmentLayout& layout) {
+  return std::ranges::any_of(layout.bases.bases, [](const BaseRecord& base) {
+    return CanBeRewritten(base) && !base.reopenings.empty();
   });
 }
 

@@ -15,6 +15,12 @@ void AccountForTruncatedBases(Transaction& transaction, Inode& inode, std::span<
 // True if `layout` has a base that is worth encoding again for its space.
 bool HasHeavilyTruncatedBase(const SegmentLayout& layout);
 
+// Such a base depends on its groups. If they have no write to it, no storage server starts its migration.
+bool HasReopenedBase(const SegmentLayout& layout);
+
+// Makes BaseRewriter review the segments of `file` from `index` on.
+void LogRewrite(Transaction& transaction, FileId file, uint32_t index);
+
 inline constexpr size_t kRewritePageSegmentCount = 16;
 
 }  // namespace fairfs

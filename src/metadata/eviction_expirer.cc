@@ -17,7 +17,7 @@ constexpr size_t kGroupsPerStep = 16;
 
 void LogExpiry(Transaction& transaction, const AttemptRecord& attempt, const SegmentLayout& layout,
                uint64_t map_version) {
-  ExpiryRecord record{attempt.file, attempt.segment, map_version};
+  ExpiryRecord record{attempt.file, attempt.segment, map_version, /*groups=*/{}, /*is_from_format_5=*/false};
   std::vector<ObjectSnapshot> objects = attempt.objects;
   std::ranges::stable_sort(objects, std::greater(), &ObjectSnapshot::data_end);
   // A backup may lack the groups that moves have added, so one of the others must keep its record too.
@@ -53,19 +53,19 @@ Coroutine EvictionExpirer::RunRound() {
   std::set<GroupId> failed_groups;  // The next round tries them again.
   for (KeyRange keys = MakePrefixRange(MakeKey(Table::kExpiry)); keys.begin < keys.end;) {
     const Page page = LoadPage(keys, blocking_groups);
-    auto next = page.objects.begin();
+    auto next = page.requests.begin();
     const auto send = [&](size_t, Callback<void> sent) {
-      const auto& [group, objects] = *next++;
+      const auto& [group, request] = *next++;
       if (failed_groups.contains(group)) return sent({});
       SendExpiries(
-          group, objects,
+          group, request,
           [&failed_groups, id = group, sent = std::move(sent)](const Result<EmptyReply>& reply) mutable {
             if (!reply) failed_groups.insert(id);
             sent({});
           });
     };
     std::ignore = co_await AwaitCallback<void>([&](auto resume) {
-      RunConcurrentLoop(page.objects.size(), kRequestConcurrency, send, std::move(resume));
+      RunConcurrentLoop(page.requests.size(), kRequestConcurrency, send, std::move(resume));
     });
     {
       Transaction transaction(state_);
@@ -101,7 +101,9 @@ EvictionExpirer::Page EvictionExpirer::LoadPage(KeyRange& keys, std::set<GroupId
       // A committed floor also proves that this row has committed.
       const GroupInfo* group = cluster_.committed_map().FindGroup(id);
       if (group != nullptr && group->expiry_version > row.record.map_version) {
-        page.objects[id].push_back({row.record.file, row.record.segment, base});
+        ExpireEvictionsRequest& request = page.requests[id];
+        (row.record.is_from_format_5 ? request.objects_if_empty : request.objects)
+            .push_back({row.record.file, row.record.segment, base});
       } else {
         blocking_groups.insert(id);
         is_complete = false;
@@ -112,11 +114,14 @@ EvictionExpirer::Page EvictionExpirer::LoadPage(KeyRange& keys, std::set<GroupId
   return transaction.IsAborted() ? Page() : page;
 }
 
-void EvictionExpirer::SendExpiries(GroupId id, std::vector<ObjectExpiry> objects, Callback<EmptyReply> done) {
+void EvictionExpirer::SendExpiries(GroupId id, ExpireEvictionsRequest request, Callback<EmptyReply> done) {
   const ClusterMap& map = cluster_.committed_map();
   const GroupInfo& group = map.groups[id.value];
   const DiskInfo& primary = map.disks[group.members.front().disk.value];
-  const ExpireEvictionsRequest request{id, primary.id, group.epoch, std::move(objects), map.GetIdentity()};
+  request.group = id;
+  request.disk = primary.id;
+  request.epoch = group.epoch;
+  request.file_system = map.GetIdentity();
   SendRequest(transport_, primary.address, request, kRequestTimeout,
               Callback<EmptyReply>(lifetime_.Guard(std::move(done))));
 }

@@ -21,14 +21,14 @@ class EvictionExpirer {
 
  private:
   struct Page {
-    std::map<GroupId, std::vector<ObjectExpiry>> objects;
-    std::vector<Row<ExpiryRecord>> rows;  // Those that are complete once `objects` have expired.
+    std::map<GroupId, ExpireEvictionsRequest> requests;  // With only their objects.
+    std::vector<Row<ExpiryRecord>> rows;  // Those that are complete once `requests` have succeeded.
   };
 
   Coroutine RunRound();
   // Advances `keys` past the page. Adds the groups whose floors are too low to `blocking_groups`.
   Page LoadPage(KeyRange& keys, std::set<GroupId>& blocking_groups);
-  void SendExpiries(GroupId id, std::vector<ObjectExpiry> objects, Callback<EmptyReply> done);
+  void SendExpiries(GroupId id, ExpireEvictionsRequest request, Callback<EmptyReply> done);
   auto Sleep(Duration duration);
 
   SpeculativeState& state_;

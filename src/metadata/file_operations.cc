@@ -8,6 +8,7 @@
 #include "metadata/bases.h"
 #include "metadata/buffer_grants.h"
 #include "metadata/cluster_state.h"
+#include "metadata/dead_bytes.h"
 #include "metadata/lost_writers.h"
 #include "metadata/operations.h"
 #include "metadata/paths.h"
@@ -124,21 +125,6 @@ Result<void> CheckAttached(const Operation& operation) {
   return MakeError(ErrorCode::kUnavailable, "the restored cluster awaits `fairfs metadata attach`");
 }
 
-// True if an accepted loss may have kept a copy from before a truncation, with data past the exact size.
-bool MayHaveOldDataPastSize(Operation& operation, const Inode& inode) {
-  if (inode.generation == 0 || !inode.IsSizeExact()) return false;
-  const auto has_later_loss = [&](GroupId id) {
-    const GroupInfo* group = operation.cluster.map().FindGroup(id);
-    return group != nullptr && group->lost_version != 0 && group->lost_version >= inode.trimmed_map_version;
-  };
-  const std::vector<SegmentLayout> segments =
-      LoadSegments(operation.transaction, inode, GetSegmentIndex(inode.attributes.size, inode.segment_size),
-                   uint64_t{1} << 32, kMaxSegmentsPerRequest, ScanOrder::kAscending);
-  return std::ranges::any_of(segments, [&](const SegmentLayout& layout) {
-    return std::ranges::any_of(ListLayoutGroups(layout), has_later_loss);
-  });
-}
-
 // Performs step 1 of a truncation (docs/architecture.md). The caller stores `inode`.
 void StartTruncation(Operation& operation, Inode& inode, uint64_t size, std::optional<uint64_t> old_size) {
   inode.generation = inode.GetNextGeneration();
@@ -151,18 +137,6 @@ void StartTruncation(Operation& operation, Inode& inode, uint64_t size, std::opt
       TruncationRecord{
           .size = size, .generation = inode.generation, .job = operation.job, .old_size = old_size});
   operation.awaited_truncation = Truncation{inode.GetId(), inode.generation};
-}
-
-// Call this before the file can grow or its size can become inexact, either of which would expose such data.
-// Also removes the data from `max_size` on if it starts a truncation, and returns whether it has.
-bool TrimOldData(Operation& operation, Inode& inode, uint64_t max_size = kMaxFileSize) {
-  if (!MayHaveOldDataPastSize(operation, inode)) return false;
-  inode.trimmed_map_version = operation.cluster.map().version;
-  const uint64_t size = inode.attributes.size;
-  // If `old_size` equals the size, FileTruncator changes only the objects that have data past it.
-  StartTruncation(operation, inode, std::min(max_size, size),
-                  max_size < size ? std::nullopt : std::optional(size));
-  return true;
 }
 
 // Starts a truncation, unless no data can lie past `size`.
@@ -184,7 +158,7 @@ Result<void> SetSize(Operation& operation, Inode& inode, uint64_t size, uint64_t
     // Nothing can extend the file during a truncation, so requests for the same size share one.
     if (inode.attributes.size != size) return operation.WaitForTruncation(inode);
     operation.awaited_truncation = Truncation{inode.GetId(), inode.generation};
-  } else if (!TrimOldData(operation, inode, size) && (!inode.IsSizeExact() || size < inode.attributes.size)) {
+  } else if (!inode.IsSizeExact() || size < inode.attributes.size) {
     StartTruncation(operation, inode, size, is_idle ? std::optional(inode.attributes.size) : std::nullopt);
   }
   if (is_growing) FAIRFS_RETURN_IF_ERROR(RaiseCharge(transaction, inode, size));
@@ -291,7 +265,6 @@ Result<Inode> OpenExistingFile(Operation& operation, Inode&& inode, const OpenRe
   FAIRFS_RETURN_IF_ERROR(request.truncate ? SetSize(operation, inode, 0)
                                           : operation.WaitForTruncation(inode));
   FAIRFS_RETURN_IF_ERROR(WaitForAudit(operation, inode));
-  if (request.is_writable) TrimOldData(operation, inode);
   return std::move(inode);
 }
 
@@ -483,7 +456,6 @@ Result<TruncateReply> Execute(Operation& operation, const TruncateRequest& reque
           !HoldsAppendLock(operation.transaction, inode->GetId(), operation.context.id.client))
         return MakeError(ErrorCode::kWouldBlock, "file {} has an unfinished append", inode->GetId());
       FAIRFS_RETURN_IF_ERROR(RaiseCharge(operation.transaction, *inode, request.size));
-      TrimOldData(operation, *inode);
       inode->attributes.size = request.size;
       MarkModified(operation, *inode, operation.transaction.time());
     }
@@ -525,7 +497,10 @@ Result<FileView> Execute(Operation& operation, const GetSegmentsRequest& request
   }
   const bool is_reopened = request.allocate && request.write_offset && !segments.empty() &&
                            ReopenForWrite(operation.cluster.map(), segments.front(), *request.write_offset);
-  if (is_reopened) StoreSegment(operation.transaction, *inode, segments.front());
+  if (is_reopened) {
+    StoreSegment(operation.transaction, *inode, segments.front());
+    LogRewrite(operation.transaction, request.file, segments.front().index);  // The write may fail.
+  }
   if (segments.size() != old_count) StoreInode(operation.transaction, *inode);
   return BuildView(operation, *inode, *handle, std::move(segments));
 }

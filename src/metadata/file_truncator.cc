@@ -2,9 +2,8 @@
 
 #include <algorithm>
 
-#include "common/concurrent_loop.h"
 #include "metadata/bases.h"
-#include "metadata/data_end_query.h"
+#include "metadata/truncation_history.h"
 
 namespace fairfs {
 namespace {
@@ -16,16 +15,11 @@ constexpr size_t kMaxBacklog = 16384;
 constexpr size_t kMaxBacklogForFirstStep = 4 * kMaxBacklog;
 // The event loop serves heartbeats and requests between slices.
 constexpr size_t kStepsPerSlice = 16;
-constexpr size_t kQueryConcurrency = 32;
-constexpr Duration kQueryRetryDelay = 200ms;
-
-// True if the truncation only removes the data that an accepted loss may have left past the file's size.
-bool KeepsSize(const TruncationRecord& record) { return record.old_size == record.size; }
 
 // Returns the groups whose objects of the segment must be trimmed and fenced.
 std::vector<GroupId> ListAffectedGroups(const SegmentLayout& layout, SegmentSize segment_size,
                                         const TruncationRecord& record) {
-  if (!record.old_size || KeepsSize(record) || layout.generation != 0) return ListLayoutGroups(layout);
+  if (!record.old_size || layout.generation != 0) return ListLayoutGroups(layout);
   // No unit past `old_size` has data or a write in flight, and a client that reads a hole there asks the
   // leader for the size. One unit is always included, whose generation shows the truncation to an audit.
   const ByteRange segment = GetSegmentRange(layout.index, segment_size);
@@ -39,7 +33,6 @@ FileTruncator::FileTruncator(SpeculativeState& state, Transport& transport, cons
                              std::vector<Address> follower_addresses, TruncationObserver on_truncated)
     : state_(state),
       executor_(state.executor()),
-      transport_(transport),
       map_(map),
       on_truncated_(std::move(on_truncated)),
       sender_(executor_, transport, map, std::move(follower_addresses), [this] { ScheduleSteps(); }) {
@@ -113,8 +106,8 @@ void FileTruncator::StartStep(FileId file, JobId job) {
         objects.push_back({group, file, layout.index});
     }
   }
-  Task finish = [this, file, job, indexes = std::move(indexes)] {
-    if (RecordTruncatedSegments(file, indexes)) {
+  auto finish = [this, file, job, indexes = std::move(indexes)](const GroupVersions& versions) {
+    if (RecordTruncatedSegments(file, indexes, versions)) {
       truncating_files_.erase(file);
       on_truncated_(file);
     } else {
@@ -122,58 +115,16 @@ void FileTruncator::StartStep(FileId file, JobId job) {
     }
     EndStep(job);
   };
-  auto truncate = [this, file, job, record_batch, record = *record,
-                   finish = std::move(finish)](Result<std::vector<ObjectId>> selected) mutable {
-    if (!selected) {
-      executor_.ScheduleAfter(kQueryRetryDelay, lifetime_.Guard([this, file, job] { QueueStep(file, job); }));
-      return EndStep(job);
-    }
-    unconfirmed_object_count_ += selected->size();
-    // Data must not be destroyed for a truncation that a change of leader could still undo, or that a later
-    // leader had completed before the objects were selected.
-    state_.WaitUntilConfirmed(
-        record_batch, lifetime_.Guard([this, objects = std::move(*selected), record,
-                                       finish = std::move(finish)](const Result<void>& confirmed) mutable {
-          unconfirmed_object_count_ -= objects.size();
-          if (confirmed)
-            sender_.TruncateObjects(record.job, objects, record.generation, record.size, std::move(finish));
-        }));
-  };
-  if (!inode || !KeepsSize(*record)) return truncate(std::move(objects));
-  SelectObjectsWithOldData(std::move(objects), *record, inode->segment_size, inode->NeedsAudit(),
-                           std::move(truncate));
-}
-
-void FileTruncator::SelectObjectsWithOldData(std::vector<ObjectId> objects, const TruncationRecord& record,
-                                             SegmentSize segment_size, bool is_restored,
-                                             Callback<std::vector<ObjectId>> done) {
-  const size_t count = objects.size();
-  const auto selected = std::make_shared<std::vector<ObjectId>>();
-  auto query = [=, this, objects = std::move(objects)](size_t index, Callback<void> next) {
-    const ObjectId object = objects[index];
-    // The segment leaves the layout, so its objects must refuse the clients that have cached it.
-    if (object.segment != 0 && GetSegmentRange(object.segment, segment_size).begin >= record.size) {
-      selected->push_back(object);
-      return next({});
-    }
-    if (is_restored) return next({});  // Data past the size may have been written after the backup.
-    if (map_.FindGroup(object.group) == nullptr)
-      return next(MakeError(ErrorCode::kUnavailable, "group {} is not committed", object.group));
-    QueryDataEnd(transport_, lifetime_, map_, object, record.generation,
-                 [=, next = std::move(next)](const Result<DataEndReply>& reply) mutable {
-                   if (!reply && reply.error().code != ErrorCode::kCorrupt &&
-                       reply.error().code != ErrorCode::kStaleHandle)
-                     return next(ForwardError(reply));
-                   // An earlier attempt, which has raised the generation, may have reached only one member.
-                   if (!reply || reply->data_end > record.size || reply->generation == record.generation)
-                     selected->push_back(object);
-                   next({});
-                 });
-  };
-  RunConcurrentLoop(count, kQueryConcurrency, std::move(query),
-                    [selected, done = std::move(done)](const Result<void>& result) mutable {
-                      result ? done(std::move(*selected)) : done(ForwardError(result));
-                    });
+  unconfirmed_object_count_ += objects.size();
+  // Data must not be destroyed for a truncation that a change of leader could still undo, or that a later
+  // leader has completed.
+  state_.WaitUntilConfirmed(
+      record_batch, lifetime_.Guard([this, objects = std::move(objects), record = *record,
+                                     finish = std::move(finish)](const Result<void>& confirmed) mutable {
+        unconfirmed_object_count_ -= objects.size();
+        if (confirmed)
+          sender_.TruncateObjects(record.job, objects, record.generation, record.size, std::move(finish));
+      }));
 }
 
 void FileTruncator::EndStep(JobId job) {
@@ -182,7 +133,8 @@ void FileTruncator::EndStep(JobId job) {
   ScheduleSteps();
 }
 
-bool FileTruncator::RecordTruncatedSegments(FileId file, const std::vector<uint32_t>& indexes) {
+bool FileTruncator::RecordTruncatedSegments(FileId file, const std::vector<uint32_t>& indexes,
+                                            const GroupVersions& versions) {
   Transaction transaction(state_);
   std::string key = MakeKey(Table::kTruncation, file);
   TruncationRecord record = transaction.Get<TruncationRecord>(key).value_or(TruncationRecord());
@@ -201,6 +153,8 @@ bool FileTruncator::RecordTruncatedSegments(FileId file, const std::vector<uint3
     transaction.Put(std::move(key), record);
   }
   if (inode) {
+    // A restored truncation keeps the data that was written after the backup.
+    if (!inode->NeedsAudit()) RecordPastTruncations(transaction, *inode, record.size, versions);
     inode->is_truncating = !is_complete;
     StoreInode(transaction, *inode);
   }
@@ -225,7 +179,7 @@ void FileTruncator::TruncateIfUnused(const ObjectId& object) {
       transaction.required_batch(),
       lifetime_.Guard([this, object, generation = inode->generation](const Result<void>& confirmed) {
         if (confirmed && !sender_.IsFailing(object.group))
-          sender_.TruncateObjects(JobId{}, {object}, generation, /*size=*/0, [] {});
+          sender_.TruncateObjects(JobId{}, {object}, generation, /*size=*/0, [](const GroupVersions&) {});
       }));
 }
 

@@ -38,18 +38,13 @@ class FileTruncator {
   void ScheduleSteps();
   void StartSteps();
   void StartStep(FileId file, JobId job);
-  // Returns the `objects` that a truncation of the file to its own size must change. A new generation in any
-  // other would make the restore of an earlier backup report a loss. Fails if the query must be repeated.
-  void SelectObjectsWithOldData(std::vector<ObjectId> objects, const TruncationRecord& record,
-                                SegmentSize segment_size, bool is_restored,
-                                Callback<std::vector<ObjectId>> done);
   void EndStep(JobId job);
   // Returns whether the truncation is complete.
-  bool RecordTruncatedSegments(FileId file, const std::vector<uint32_t>& indexes);
+  bool RecordTruncatedSegments(FileId file, const std::vector<uint32_t>& indexes,
+                               const GroupVersions& versions);
 
   SpeculativeState& state_;
   Executor& executor_;
-  Transport& transport_;
   const ClusterMap& map_;
   TruncationObserver on_truncated_;
   TruncationSender sender_;

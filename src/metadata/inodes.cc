@@ -25,6 +25,7 @@ void DeleteInode(Transaction& transaction, const Inode& inode) {
   const FileId file = inode.GetId();
   transaction.Erase(MakeKey(Table::kInode, file));
   if (inode.may_have_expired_locks) transaction.Erase(MakeKey(Table::kExpiredLocks, file));
+  if (inode.has_truncation_history) transaction.Erase(MakeKey(Table::kTruncationHistory, file));
   if (inode.extended_attribute_count != 0) {
     for (KeyValue& entry :
          transaction.ScanValues(MakePrefixRange(MakeKey(Table::kExtendedAttribute, file)))) {

@@ -125,6 +125,7 @@ Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, L
                [this](FileId file) { ResumeBlockedRequests(file); }),
       migrations_(state_, transport, cluster_),
       expirer_(state_, transport, cluster_, options.expiry_interval),
+      truncation_replayer_(state_, transport, cluster_),
       lost_writers_(state_, transport, cluster_, trimmer, leases_.fences()),
       disk_witness_(executor, transport, replica, poller, cluster_.committed_map()) {
   Transaction transaction(state_);

@@ -23,6 +23,7 @@
 #include "metadata/shared_handle_table.h"
 #include "metadata/trash_expirer.h"
 #include "metadata/trash_reclaimer.h"
+#include "metadata/truncation_replayer.h"
 
 namespace fairfs {
 
@@ -117,6 +118,7 @@ class Leader {
   RestoreAuditor auditor_;
   MigrationTable migrations_;
   EvictionExpirer expirer_;
+  TruncationReplayer truncation_replayer_;
   LostWriterSettler lost_writers_;
   DiskWitness disk_witness_;
   ReportClock report_clock_{state_, poller_.EstimateReportTime()};

@@ -183,9 +183,9 @@ void RestoreAuditor::ContinueAudit(FileId file) {
     const ObjectId object{objects[index].second, file, layout.index};
     if (audits_.at(file).was_deleted) {
       // This size cuts no data, even if a deposed leader's request arrives late.
-      return reclaimer_.truncation_sender().TruncateObjects(JobId{}, {object}, shared->first.generation,
-                                                            kMaxFileSize - 1,
-                                                            [done = std::move(done)]() mutable { done({}); });
+      return reclaimer_.truncation_sender().TruncateObjects(
+          JobId{}, {object}, shared->first.generation, kMaxFileSize - 1,
+          [done = std::move(done)](const GroupVersions&) mutable { done({}); });
     }
     const auto entry = backup_objects.find({layout.index, object.group.value});
     const BackupObjectRecord backup = entry == backup_objects.end() ? BackupObjectRecord() : entry->second;

@@ -44,8 +44,9 @@ enum class Table : char {
   kReply = 'r',         // client, sequence: ReplyRecord
   kSegment = 's',       // file, index: SegmentLayout; for segment 0 only after a move or with bases
   kTruncation = 't',    // file: TruncationRecord
-  kBackupObject = 'u',  // file, backup id, segment, group: BackupObjectRecord
-  kLostWriter = 'v',    // file: FileTime, for each inode with has_lost_writer; see lost_writers.h
+  kTruncationHistory = 'z',  // file: vector<PastTruncation>, if Inode::has_truncation_history
+  kBackupObject = 'u',       // file, backup id, segment, group: BackupObjectRecord
+  kLostWriter = 'v',         // file: FileTime, for each inode with has_lost_writer; see lost_writers.h
   kExtendedAttribute = 'x',  // file, name: string
   kRewrite = 'w',            // file: RewriteRecord
   kExpiry = 'y',             // base: ExpiryRecord
@@ -126,6 +127,7 @@ struct RewriteRecord {
   static constexpr size_t kRequiredFieldCount = 1;
 
   uint32_t first_index = 0;  // The segments below it have none.
+  uint64_t revision = 0;     // Rises with each truncation or reopening that logs it.
 };
 
 struct Inode {
@@ -188,8 +190,7 @@ struct Inode {
   std::optional<TrashState> trash;
   bool has_shared_handle = false;     // It counts in `handle_count`. See SharedHandleTable.
   uint64_t truncated_base_bytes = 0;  // Its bases store them past their ends, so its quotas count them too.
-  // Of the map, when the objects were last truncated because an accepted loss may have undone a truncation.
-  uint64_t trimmed_map_version = 0;
+  bool has_truncation_history = false;
 
   // A restore may have lost its bases.
   bool MayHaveEvictions() const { return has_bases || !lost_generations.empty(); }
@@ -295,6 +296,7 @@ struct ExpiryRecord {
   uint32_t segment = 0;
   uint64_t map_version = 0;  // When the evictions ended.
   std::vector<GroupId> groups;
+  bool is_from_format_5 = true;  // See ExpireEvictionsRequest::objects_if_empty.
 };
 
 struct QuotaRecord {
@@ -425,6 +427,14 @@ struct TruncationRecord {
   JobId job;
   // The file's exact size before the truncation, if it had no handle.
   std::optional<uint64_t> old_size;
+};
+
+// The file's data in `group` from `size` on is truncated, unless its version is above `version`. See
+// truncation_history.h.
+struct PastTruncation {
+  GroupId group;
+  uint64_t size = 0;
+  Version version;
 };
 
 struct DeletionRecord {

@@ -23,8 +23,9 @@ TruncationSender::TruncationSender(Executor& executor, Transport& transport, con
 }
 
 void TruncationSender::TruncateObjects(JobId job, const std::vector<ObjectId>& objects, uint64_t generation,
-                                       uint64_t size, Task done) {
-  if (objects.empty()) return executor_.Post(lifetime_.Guard(std::move(done)));
+                                       uint64_t size, Completion done) {
+  if (objects.empty())
+    return executor_.Post(lifetime_.Guard([done = std::move(done)]() mutable { done({}); }));
   const auto call = std::make_shared<Call>(Call{job, objects.size(), std::move(done)});
   for (const ObjectId& object : objects)
     QueueItem(object.group, {{object.file, object.segment, generation, size}, call});
@@ -128,9 +129,11 @@ void TruncationSender::HandleReply(GroupId group, uint64_t batch_id,
     Item& item = items[index];
     if (std::ranges::count(reply->failed_indexes, index) != 0) {
       executor_.ScheduleAfter(kRetryDelay, lifetime_.Guard([this, group, item] { QueueItem(group, item); }));
-    } else if (--item.call->remaining_count == 0) {
-      item.call->done();
+      continue;
     }
+    Call& call = *item.call;
+    call.versions[group] = std::max(call.versions[group], reply->version);
+    if (--call.remaining_count == 0) call.done(call.versions);
   }
   on_progress_();
 }

@@ -11,8 +11,12 @@
 
 namespace fairfs {
 
+using GroupVersions = std::map<GroupId, Version>;  // See TruncateObjectsReply::version.
+
 class TruncationSender {
  public:
+  using Completion = absl::AnyInvocable<void(const GroupVersions&)>;
+
   // `map` is the committed cluster map. `on_progress` runs after GetBacklog has fallen.
   TruncationSender(Executor& executor, Transport& transport, const ClusterMap& map,
                    std::vector<Address> follower_addresses, Task on_progress);
@@ -20,7 +24,7 @@ class TruncationSender {
   // Repeats the request for each object until it succeeds, and then runs `done` from a later task. The
   // objects belong to committed groups, and are created if they are absent. Jobs take turns in each group.
   void TruncateObjects(JobId job, const std::vector<ObjectId>& objects, uint64_t generation, uint64_t size,
-                       Task done);
+                       Completion done);
 
   // Returns the number of objects that are queued or in flight, without those of failing groups.
   size_t GetBacklog() const { return backlog_; }
@@ -32,7 +36,8 @@ class TruncationSender {
   struct Call {
     JobId job;
     size_t remaining_count = 0;
-    Task done;
+    Completion done;
+    GroupVersions versions;
   };
 
   struct Item {

@@ -39,6 +39,7 @@ bool IsWorthReplacing(const RangeProblem& problem, const BaseRecord& base) {
   if (IsHeavilyTruncated(base)) return true;
   const uint64_t stored_bytes = CountBytes(ClipRanges(problem.stored_ranges, base.range));
   if (stored_bytes == 0) {
+    if (problem.thoroughness == Thoroughness::kTruncatedBases && !base.reopenings.empty()) return true;
     return problem.thoroughness >= Thoroughness::kAllBases &&
            (base.sets.table != problem.code_table || !IsFullyRetired(base) || CountTruncatedBytes(base) != 0);
   }

@@ -10,7 +10,7 @@ namespace fairfs {
 
 // Which data is worth encoding now. Each level includes the earlier ones.
 enum class Thoroughness : uint8_t {
-  kTruncatedBases,  // Bases of which a quarter is truncated.
+  kTruncatedBases,  // Bases of which a quarter is truncated, or that are reopened and have no overwrite.
   kFilledGaps,      // Gaps between bases that are completely written.
   kDenseRuns,       // Long runs without a hole.
   kNewData,         // All data outside bases, and bases of which a quarter is overwritten.

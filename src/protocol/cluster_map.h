@@ -110,7 +110,11 @@ struct GroupInfo {
   Epoch expiry_epoch;
   // That loss concerns only the epochs below this one. See MayPrecedeBase.
   Epoch first_intact_epoch;
+  // The `lost_version` for which the leader has finished its ReplayTruncationsRequests.
+  uint64_t replayed_lost_version = 0;
 
+  // The objects may have data from before a truncation, so they serve no read or write.
+  bool NeedsTruncationReplay() const { return replayed_lost_version < lost_version; }
   const GroupMember* FindMember(DiskId disk) const;
   bool IsServerAllowed(ServerId server) const;
   size_t CountSyncedMembers() const;

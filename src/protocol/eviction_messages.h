@@ -58,6 +58,7 @@ struct EvictExtentsRequest {
 // Removes eviction records from every member of one group, and the objects that have nothing else. An object
 // that was truncated or sealed keeps them. Idempotent. `disk` is the primary.
 struct ExpireEvictionsRequest {
+  static constexpr size_t kRequiredFieldCount = 5;
   static constexpr MessageType kType = 800;
   static constexpr Access kAccess = Access::kServerOnly;
   using Reply = EmptyReply;
@@ -67,6 +68,9 @@ struct ExpireEvictionsRequest {
   Epoch epoch;
   std::vector<ObjectExpiry> objects;  // Their evictions ended before GroupInfo::expiry_version.
   FileSystemIdentity file_system;     // See DeleteFilesRequest.
+  // These keep their records if they have data. A backup of metadata format 5 may have a digest that includes
+  // the record, and its restore would take the expiry for a write.
+  std::vector<ObjectExpiry> objects_if_empty;
 };
 
 }  // namespace fairfs

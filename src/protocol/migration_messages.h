@@ -121,8 +121,8 @@ struct MigrateSegmentRequest {
   uint64_t command_id = 0;  // Random, and the same in each repetition.
   Capability capability;
   bool may_reclaim_trash = false;  // On a disk that refuses a chunk for lack of space.
-  // Replaces only the bases that are truncated by a quarter. Fails with kUnsupported if migration is not
-  // automatic.
+  // Replaces only the bases that are truncated by a quarter, or reopened without a later write. Fails with
+  // kUnsupported if migration is not automatic.
   bool is_for_truncation = false;
 };
 

@@ -164,7 +164,11 @@ struct ObjectTruncation {
 inline constexpr size_t kMaxTruncationsPerRequest = 32;
 
 struct TruncateObjectsReply {
+  static constexpr size_t kRequiredFieldCount = 1;
+
   std::vector<uint32_t> failed_indexes;  // Into the request's `objects`.
+  // No write that precedes the truncations has a higher version, and every later write has.
+  Version version;
 };
 
 // Truncates objects of one group, each independently of the others. Idempotent. `disk` is the primary.
@@ -179,6 +183,28 @@ struct TruncateObjectsRequest {
   std::vector<ObjectTruncation> objects;
   FileSystemIdentity file_system;  // See DeleteFilesRequest.
   bool is_relayed = false;         // As in ObjectTarget. A metadata server relays it too.
+};
+
+// Removes the object's bytes from `size` on that have a version below `version`.
+struct ReplayedTruncation {
+  FileId file;
+  uint32_t segment = 0;
+  uint64_t size = 0;
+  Version version;
+};
+
+// Repeats truncations that the copy of a group with an accepted loss may have missed. It changes no
+// generation, and no object without such bytes. Idempotent. `disk` is the primary.
+struct ReplayTruncationsRequest {
+  static constexpr MessageType kType = 1300;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = EmptyReply;
+
+  GroupId group;
+  DiskId disk;
+  Epoch epoch;
+  std::vector<ReplayedTruncation> truncations;  // At most kMaxTruncationsPerRequest.
+  FileSystemIdentity file_system;               // See DeleteFilesRequest.
 };
 
 inline constexpr size_t kMaxHeldRangeCount = 4096;

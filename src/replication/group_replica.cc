@@ -201,6 +201,7 @@ Result<void> GroupReplica::CheckActivePrimary() const {
 
 Result<void> GroupReplica::CheckReadable(const ObjectTarget& target, WaitStart wait_start) const {
   FAIRFS_RETURN_IF_ERROR(group_->IsSynced() ? CheckActive() : CheckActivePrimary());
+  FAIRFS_RETURN_IF_ERROR(CheckTruncationsAreReplayed());
   if (!leases_.HasAllLeases(group_->info, group_->disk.disk,
                             wait_start.value_or(group_->disk.executor.GetTime()))) {
     return MakeError(ErrorCode::kUnavailable, "disk {} has no read lease for group {}", group_->disk.disk,
@@ -236,6 +237,7 @@ void GroupReplica::Write(WriteRequest request, Buffer payload, Callback<WriteRep
         });
   }
   Result<void> checked = CheckActivePrimary();
+  if (checked) checked = CheckTruncationsAreReplayed();
   if (checked) checked = ValidateRange(request.offset, payload.size());
   if (checked) checked = ValidateStripeUnit(request.target.stripe_unit);
   if (!checked) return done(ForwardError(checked));
@@ -273,9 +275,12 @@ void GroupReplica::Truncate(const TruncateObjectsRequest& request, Callback<Trun
                          next({});
                        });
   };
-  RunConcurrentLoop(
-      count, kMaxTruncationsPerRequest, std::move(truncate),
-      [reply, done = std::move(done)](const Result<void>&) mutable { done(std::move(*reply)); });
+  RunConcurrentLoop(count, kMaxTruncationsPerRequest, std::move(truncate),
+                    [reply, pipeline = pipeline_, epoch = group_->info.epoch,
+                     done = std::move(done)](const Result<void>&) mutable {
+                      reply->version = {epoch, pipeline->GetNextSequence() - 1};
+                      done(std::move(*reply));
+                    });
 }
 
 void GroupReplica::Seal(const SealObjectRequest& request, Callback<SealObjectReply> done) {
@@ -610,6 +615,8 @@ void GroupReplica::HandleCommitNotice(uint64_t committed_below) {
     if (!group_->IsSynced()) backfill_barrier_ = 0;
   }
   if (std::ranges::count(group_->info.deferred_disks, group_->disk.disk) != 0) return;
+  // The replay changes only the synced members, so an earlier copy would keep the truncated data.
+  if (group_->info.NeedsTruncationReplay()) return;
   if (needs_backfill_pass_ && backfill_barrier_ && committed_below_ >= *backfill_barrier_) RunBackfillPass();
 }
 

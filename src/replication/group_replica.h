@@ -44,6 +44,7 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   void Write(WriteRequest request, Buffer payload, Callback<WriteReply> done);
   void Seal(const SealObjectRequest& request, Callback<SealObjectReply> done);
   void Truncate(const TruncateObjectsRequest& request, Callback<TruncateObjectsReply> done);
+  Coroutine ReplayTruncations(ReplayTruncationsRequest request, Callback<EmptyReply> done);
   Coroutine SnapshotObject(SnapshotObjectRequest request, Callback<SnapshotObjectReply> done);
   void EvictExtents(const EvictExtentsRequest& request, Callback<EvictExtentsReply> done);
   Coroutine ExpireEvictions(ExpireEvictionsRequest request, Callback<EmptyReply> done);
@@ -81,6 +82,9 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   void RecordCompleteEpoch();
   Result<void> CheckActive() const;
   Result<void> CheckActivePrimary() const;
+  Result<void> CheckTruncationsAreReplayed() const;
+  // Returns whether `truncation` would remove data, or the data end of an eviction record.
+  Coroutine HasTruncatedData(ReplayedTruncation truncation, Callback<bool> done);
   // A lease that ended after `wait_start` suffices: the request can take effect just before the first write
   // of a later epoch, when this replica had the same committed data. So reads work at any round trip time.
   Result<void> CheckReadable(const ObjectTarget& target, WaitStart wait_start = std::nullopt) const;

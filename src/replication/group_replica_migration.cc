@@ -204,6 +204,11 @@ Coroutine GroupReplica::ExpireEvictions(ExpireEvictionsRequest request, Callback
     result = MakeError(ErrorCode::kUnavailable, "a member of group {} is being backfilled", info.id);
   if (!result) co_return done(ForwardError(result));
   ExpireEvictionsRecord record{info.id, std::move(request.objects)};
+  std::ranges::copy_if(
+      request.objects_if_empty, std::back_inserter(record.objects), [&](const ObjectExpiry& expiry) {
+        const ObjectId object{info.id, expiry.file, expiry.segment};
+        return group_->disk.GetStore().FindObject(object).value_or(ObjectSummary()).data_bytes == 0;
+      });
   // Such objects stay anyway. Their records hide the data ends from before a truncation, or show that the
   // extents of a lost epoch follow the base; see MayPrecedeBase.
   std::erase_if(record.objects, [&](const ObjectExpiry& expiry) {

@@ -30,6 +30,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
 
   void Write(WriteRequest request, Buffer payload, Callback<WriteReply> done);
   void Truncate(const ObjectTruncation& request, Callback<EmptyReply> done);
+  bool IsBusy(const ObjectId& object) const { return busy_objects_.contains(object); }
   void Seal(const SealObjectRequest& request, Callback<SealObjectReply> done);
 
   // Returns kStaleGeneration if `target` predates a truncation or seal of its object, finished or not.

@@ -22,6 +22,9 @@ MemberTarget GetMemberTarget(const ListObjectsRequest& request) {
 MemberTarget GetMemberTarget(const TruncateObjectsRequest& request) {
   return {request.disk, request.group, request.epoch};
 }
+MemberTarget GetMemberTarget(const ReplayTruncationsRequest& request) {
+  return {request.disk, request.group, request.epoch};
+}
 MemberTarget GetMemberTarget(const EvictExtentsRequest& request) {
   return {request.disk, request.group, request.epoch};
 }
@@ -413,6 +416,10 @@ void StorageShard::RegisterClientHandlers() {
   RegisterGroupHandler<TruncateObjectsRequest>(
       [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
         replica.Truncate(request, OmitPayload(std::move(done)));
+      });
+  RegisterGroupHandler<ReplayTruncationsRequest>(
+      [](ServedDisk&, GroupReplica& replica, auto request, const Buffer&, auto done) {
+        replica.ReplayTruncations(std::move(request), OmitPayload(std::move(done)));
       });
   RegisterGroupHandler<SealObjectRequest>(
       [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {

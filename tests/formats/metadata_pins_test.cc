@@ -37,7 +37,7 @@ TEST(FormatPinsTest, MetadataFormatIsUnchanged) {
                 ExpiredLocksRecord, SessionRecord, QuotaRecord, ReplyRecord, SegmentLayout, TruncationRecord,
                 RewriteRecord, MembershipRecord, PoolInfo, SharedHandleRecord>();
   pins.AddTypes<AppliedPosition, LogHead, LogEntryKind, StoredEntry, WitnessRecord, BackupFrameHeader>();
-  pins.AddTypes<CodeSetTable, SegmentBases, AttemptRecord, BaseLocation, ExpiryRecord>();
+  pins.AddTypes<CodeSetTable, SegmentBases, AttemptRecord, BaseLocation, ExpiryRecord, PastTruncation>();
   pins.AddTypes<TrashRecord>();
   pins.AddBytes("key of a removal", MakeTrashKey({FileId{0x0102}, "name", 3}));
   pins.AddBytes("value of a directory entry", Encode(FileId{0x0102}));

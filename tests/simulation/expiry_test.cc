@@ -58,6 +58,26 @@ class ExpiryTest : public MigratedFileFixture {
     }
   }
 
+  void WipeGroupsWithObjects() {
+    const ClusterMap map = cluster_->GetStatus().value().map;
+    std::vector<GroupInfo> groups = map.groups;
+    std::erase_if(groups, [&](const GroupInfo& group) {
+      return cluster_->ListObjects(map, group, group.members.front().disk).value().empty();
+    });
+    for (const GroupInfo& group : groups) WipeMembers(map, group);
+  }
+
+  // Its object records have only the fields of release 0.4.0.
+  MemoryStoreImage BackUpInFormat5() {
+    MemoryStoreImage backup = BackUpWithDigests();
+    for (auto& [key, value] : backup) {
+      if (GetTable(key) != Table::kBackupObject) continue;
+      const BackupObjectRecord record = Decode<BackupObjectRecord>(value).value();
+      value = Encode(BackupObjectRecord{record.data_end, record.digest});
+    }
+    return backup;
+  }
+
   WallTime GetModificationTime() {
     const File file = Open(AddUser(), /*is_writable=*/false);
     return Wait<FileAttributes>([&](auto done) { file->Stat({}, std::move(done)); })
@@ -262,6 +282,33 @@ TEST_F(ExpiryTest, BackupsFromBeforeAndAfterTheExpiryGiveTheDataBack) {
   RestoreAndExpectContents(early_backup);
 }
 
+// WRONG620, expected to fail. The expiry stands for one by release 0.4.0.
+TEST_F(ExpiryTest, KnownIssueExpiryAfterABackupOfFormat5ChangesTheModificationTime) {
+  dropped_type_ = ExpireEvictionsRequest::kType;
+  Migrate();
+  const File file = Open(AddUser());
+  OverwriteUnits(file, 2);
+  Close(file);
+  const MemoryStoreImage backup = BackUpInFormat5();
+  const WallTime modification_time = GetModificationTime();
+  dropped_type_.reset();
+  RunFor(5 * kExpiryInterval);
+  RestoreAndExpectContents(backup);
+  const WallTime restored_time = GetModificationTime();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restored_time, modification_time), "restored_time");
+}
+
+// LOSS722, expected to fail.
+TEST_F(ExpiryTest, KnownIssueBackupOfFormat5NeedsTheGroupsThatKeepTheRecords) {
+  const MemoryStoreImage backup = BackUpInFormat5();
+  MigrateAndExpire();
+  WipeGroupsWithObjects();
+  users_.clear();
+  ASSERT_OK(cluster_->RestoreMetadata(backup));
+  const Result<std::string> contents = Read(Open(AddUser(), /*is_writable=*/false), 0, data_.size());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(contents.has_value()), "contents");
+}
+
 TEST_F(ExpiryTest, ExpiryAfterTheBackupKeepsTheModificationTime) {
   dropped_type_ = ExpireEvictionsRequest::kType;
   Migrate();
@@ -393,12 +440,7 @@ TEST_F(ExpiryTest, RestoreFindsBasesWithoutTheGroupsThatKeepTheirRecords) {
     MigrateAndExpire();
     if (is_backup_later) backup = BackUpWithDigests();
     const WallTime modification_time = GetModificationTime();
-    const ClusterMap map = cluster_->GetStatus().value().map;
-    std::vector<GroupInfo> groups = map.groups;
-    std::erase_if(groups, [&](const GroupInfo& group) {
-      return cluster_->ListObjects(map, group, group.members.front().disk).value().empty();
-    });
-    for (const GroupInfo& group : groups) WipeMembers(map, group);
+    WipeGroupsWithObjects();
     users_.clear();
     ASSERT_OK(cluster_->RestoreMetadata(backup));
     const File file = Open(AddUser(), /*is_writable=*/false);

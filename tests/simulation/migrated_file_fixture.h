@@ -43,8 +43,8 @@ class MigratedFileFixture : public testing::Test {
     options.flash.size = 64 * kMiB;
     options.erasure_code = code;
     options.expiry_interval = expiry_interval_;
-    options.migration =
-        MigrationOptions{.config = {.is_automatic = false}, .geometry = {128 * kKiB, 4 * kKiB, 512 * kKiB}};
+    options.migration = MigrationOptions{.config = {.is_automatic = is_migration_automatic_},
+                                         .geometry = {128 * kKiB, 4 * kKiB, 512 * kKiB}};
     cluster_ = CreateCluster(seed, options, PlantedBug::kNone);
     cluster_->network().AddDeliveryFilter([this](const Envelope& envelope, Delivery& delivery) {
       delivery.is_dropped |= !envelope.is_reply && envelope.type == dropped_type_;
@@ -183,6 +183,7 @@ class MigratedFileFixture : public testing::Test {
   std::deque<User> users_;
   std::optional<MessageType> dropped_type_;
   std::optional<Duration> expiry_interval_;  // For StartCluster.
+  bool is_migration_automatic_ = false;      // For StartCluster.
 
  private:
   uint32_t user_count_ = 0;

@@ -480,6 +480,63 @@ TEST_F(LostGroupTest, OldCopyDoesNotUndoTheTruncationOfAClosedFile) {
   }
 }
 
+TEST_F(LostGroupTest, OldCopyDoesNotUndoTheTruncationOfAFileWithAWriter) {
+  for (const bool is_migrated : {false, true}) {
+    SCOPED_TRACE(fmt::format("is_migrated = {}", is_migrated));
+    SetUp();
+    if (is_migrated) Migrate();  // The old copy then has only the data end of an eviction record.
+    const File writer = Open(AddUser());
+    LoseGroupExceptForOldCopy([&] { Truncate(writer, 0); });
+    EXPECT_EQ(GetSize(writer), 0);
+    ASSERT_OK(Write(writer, 2 * kMiB, "end"));
+    ExpectContents(writer, std::string(2 * kMiB, '\0') + "end");
+  }
+}
+
+TEST_F(LostGroupTest, OldCopyDoesNotFillTheHoleOfAFileThatHasGrownAgain) {
+  for (const uint64_t offset : {uint64_t{0}, 2 * kMiB}) {
+    SCOPED_TRACE(fmt::format("offset = {}", offset));
+    SetUp();
+    std::string expected = data_.substr(0, offset + 100);
+    LoseGroupExceptForOldCopy(
+        [&] {
+          const File writer = Open(AddUser());
+          Truncate(writer, expected.size());
+          // More truncations than the history keeps.
+          for (uint64_t count = 1; count <= 20; ++count) Truncate(writer, data_.size() + count);
+          Close(writer);
+        },
+        offset);
+    expected.resize(data_.size() + 20);
+    ExpectContents(Open(AddUser(), /*is_writable=*/false), expected);
+  }
+}
+
+TEST_F(LostGroupTest, OldCopyKeepsTheWritesThatFollowedATruncation) {
+  const File writer = Open(AddUser());
+  Truncate(writer, 10);
+  ASSERT_OK(Write(writer, 100, "after the first truncation"));
+  LoseGroupExceptForOldCopy([&] { Truncate(writer, 105); });
+  ExpectContents(writer, data_.substr(0, 10) + std::string(90, '\0') + "after");
+}
+
+TEST_F(LostGroupTest, OldCopyServesNothingUntilANewLeaderHasReplayedTheTruncations) {
+  const File writer = Open(AddUser());
+  dropped_type_ = ReplayTruncationsRequest::kType;
+  LoseGroupExceptForOldCopy([&] {
+    Truncate(writer, 10);
+    Truncate(writer, 100);
+  });
+  EXPECT_FALSE(Read(writer, 0, 100, 5s).has_value());
+  MetadataHost* leader = cluster_->FindLeader();
+  leader->Kill();
+  dropped_type_.reset();
+  ExpectContents(writer, data_.substr(0, 10) + std::string(90, '\0'));
+  // The new member has not copied the truncated data meanwhile.
+  leader->Start();
+  ASSERT_OK(cluster_->CheckReplicasAreEqual(cluster_->WaitUntilSettled().value().map));
+}
+
 TEST_F(LostGroupTest, ReaderGetsNoOldDataPastTheSizeOfAClosedFile) {
   for (const uint64_t size : {0, 100}) {
     SCOPED_TRACE(fmt::format("size = {}", size));
@@ -596,11 +653,41 @@ TEST_F(LostGroupRestoreTest, OpenForWritingAfterTheBackupKeepsHolesAndTheModific
   const std::string key = MakeKey(Table::kInode, ListSegments("file").value().capability.file);
   const auto load_inode = [&] { return Decode<Inode>(cluster_->FindLeader()->image().at(key)).value(); };
   const Inode old_inode = load_inode();
-  ASSERT_NE(old_inode.trimmed_map_version, 0);
   Restore();
   ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
   EXPECT_TRUE(load_inode().lost_ranges.empty());
   EXPECT_EQ(load_inode().attributes.modification_time, old_inode.attributes.modification_time);
+}
+
+TEST_F(LostGroupRestoreTest, OldCopyDoesNotUndoATruncationOfTheBackup) {
+  for (const bool is_loss_accepted : {false, true}) {
+    SCOPED_TRACE(fmt::format("is_loss_accepted = {}", is_loss_accepted));
+    SetUp();
+    LeaveOnlyOldCopy([&] {
+      const File writer = Open(AddUser());
+      Truncate(writer, 100);
+      Close(writer);
+      backup_ = BackUpWithDigests(/*must_settle=*/false);
+    });
+    if (is_loss_accepted) AcceptLoss();
+    Restore();
+    ExpectContents(Open(AddUser(), /*is_writable=*/false), data_.substr(0, 100));
+  }
+}
+
+TEST_F(LostGroupRestoreTest, OpenForWritingAfterTheBackupKeepsAFileThatHadAnOldCopy) {
+  std::string expected = data_.substr(0, 100);
+  expected.resize(1000);
+  LoseGroupExceptForOldCopy([&] {
+    const File writer = Open(AddUser());
+    Truncate(writer, 100);
+    Truncate(writer, expected.size());
+    Close(writer);
+  });
+  backup_ = BackUpWithDigests(/*must_settle=*/false);
+  Close(Open(AddUser()));
+  Restore();
+  ExpectContents(Open(AddUser(), /*is_writable=*/false), expected);
 }
 
 // The backup has an attempt for segment 0 that is either uncommitted or yet to evict.
@@ -716,15 +803,52 @@ TEST_F(LostGroupTest, MigrationRetiresABaseWhoseOnlyLaterWriteWasTruncated) {
   ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
 }
 
-// LOSS400, expected to fail.
-TEST_F(LostGroupTest, KnownIssueBaseStaysReopenedAfterItsOnlyLaterWriteWasTruncated) {
+class AutomaticRetirementTest : public LostGroupTest {
+ protected:
+  AutomaticRetirementTest() { is_migration_automatic_ = true; }
+
+  uint64_t GetLastBaseId() {
+    RunFor(6s);  // Flushes the store.
+    return Decode<Counters>(cluster_->FindLeader()->image().at(MakeKey(Table::kCounters)))
+        .value()
+        .last_base_id.value;
+  }
+
+  void ExpectIndependenceOfTheLastGroup() {
+    ASSERT_EQ(CountReplicatedBytes(), 0);  // So no storage server starts a migration.
+    RunFor(40s);
+    EXPECT_FALSE(cluster_->FindLeader()->image().contains(
+        MakeKey(Table::kRewrite, ListSegments("file").value().capability.file)));
+    DestroyGroup(6 * kMiB);
+    AcceptLoss();
+    ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+  }
+};
+
+TEST_F(AutomaticRetirementTest, BaseIsRetiredAfterItsOnlyLaterWriteWasTruncated) {
   Migrate();
   AppendAndTruncate();
-  ASSERT_EQ(CountReplicatedBytes(), 0);  // So no automatic migration starts.
-  DestroyGroup(6 * kMiB);
-  AcceptLoss();
-  const Result<std::string> contents = Read(Open(AddUser(), /*is_writable=*/false), 0, data_.size(), 10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(contents.has_value()), "contents");
+  ExpectIndependenceOfTheLastGroup();
+}
+
+TEST_F(AutomaticRetirementTest, BaseIsRetiredAfterItsOnlyLaterWriteHasFailed) {
+  Migrate();
+  dropped_type_ = WriteRequest::kType;
+  EXPECT_FALSE(Write(Open(AddUser()), 6 * kMiB, "failed", 1s).has_value());
+  RunFor(5s);
+  dropped_type_.reset();
+  ExpectIndependenceOfTheLastGroup();
+}
+
+TEST_F(AutomaticRetirementTest, BaseWithALaterWriteIsEncodedAgainOnlyAfterItsTruncation) {
+  Migrate();
+  const uint64_t base_id = GetLastBaseId();
+  const File writer = Open(AddUser());
+  ASSERT_OK(Write(writer, data_.size(), "removed"));
+  RunFor(25s);
+  EXPECT_EQ(GetLastBaseId(), base_id);
+  Truncate(writer, data_.size());
+  ExpectIndependenceOfTheLastGroup();
 }
 
 TEST_F(LostGroupTest, MigrationCoversAHoleThatWasAddedAfterTheLastBase) {
@@ -744,6 +868,21 @@ TEST_F(LostGroupTest, MigrationCoversAHoleThatWasAddedAfterTheLastBase) {
   const Result<std::string> contents = Read(Open(AddUser(), /*is_writable=*/false), 0, data_.size(), 10s);
   ASSERT_OK(contents);
   EXPECT_TRUE(*contents == data_);
+}
+
+// LOSS721, expected to fail.
+TEST_F(LostGroupTest, KnownIssueWriteToAnotherGroupExposesTheUnitsOfALostOne) {
+  Migrate();
+  const auto other = std::ranges::find_if(
+      groups_, [&](const auto& entry) { return entry.first > kMiB && entry.second != groups_.at(6 * kMiB); });
+  ASSERT_NE(other, groups_.end());
+  const File writer = Open(AddUser());
+  ASSERT_OK(Write(writer, other->first, "write"));
+  Close(writer);
+  DestroyGroup(6 * kMiB);
+  AcceptLoss();
+  const Result<std::string> contents = Read(Open(AddUser(), /*is_writable=*/false), 6 * kMiB, 4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(contents.has_value()), "contents");
 }
 
 // HANG290, expected to fail.
