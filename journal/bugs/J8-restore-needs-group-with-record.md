@@ -13,4 +13,10 @@
 **Cost.** An overwrite from after the backup that was lost with that group now reads as the base's bytes instead of `EIO`, as it did for the segment's other groups: only the lost metadata and the lost disks knew of it.
 The audit of a deleted file waits for the listing of chunks.
 
-**Open** (LOSS722, `KnownIssueBackupOfFormat5NeedsTheGroupsThatKeepTheRecords`). A backup without digests, or from before metadata format 6, cannot tell which data the objects had, so such a file can still give `EIO`. So does one that had a writer at a migration after the backup.
+## LOSS722: backups without byte counts (narrowed)
+
+A backup of metadata format 5 shows that an object has lost data, but not how much, so the file still counted as deleted. Now a segment without any eviction record takes the bases that follow the backup,
+and the backup's own up to their first reopening. The rest is a lost range (`RecordUncoveredData`). Tests: `ExpiryTest.BackupOfFormat5...`.
+
+**Open** (`KnownIssueBackupWithoutDigestsNeedsTheGroupsThatKeepTheRecords`). A backup without digests does not show which objects had data, so a file without any object still counts as deleted.
+Format 5 also lacks the last base id, so a base that was made beside a writer cannot be dated, and is not adopted without a record.

@@ -6,4 +6,5 @@
 - **Fix.** The command replaces every base that is not fully retired. A reopening, and a truncation that leaves a reopened base, also log a `RewriteRecord`. After 20 s, `BaseRewriter` has a worker replace each reopened base
   that has no overwrite. A truncation cannot end the reopening itself, because a client that has the reopened layout may write at any time; only a new base fences it.
 - **Tests.** `MigrationRetiresABaseWhoseOnlyLaterWriteWasTruncated` and `AutomaticRetirementTest`.
+- **Limit.** A base that 0.4.0 has left in that state has no such record, and needs `fairfs migrate`.
 - **Costs.** One record and one snapshot of the segment for each reopening. A failed write makes its whole base migrate again. Until then, and with `automatic = false`, the base depends on its group, as it does after a successful write.

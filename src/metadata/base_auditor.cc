@@ -157,6 +157,22 @@ void RecordLostOverwrites(Transaction& transaction, Inode& inode, const SegmentL
   }
 }
 
+// For a backup without byte counts, after the loss of an object. Only the bases are known to have its data:
+// those from after the backup all of it, and the others up to their first possible overwrite.
+void RecordUncoveredData(Inode& inode, uint32_t index, std::vector<Candidate>& bases) {
+  SegmentBases covered;
+  for (Candidate& candidate : bases) {
+    ByteRange range = candidate.base.range;
+    const uint64_t offset = FindFirstOverwritable(candidate.base);
+    if (!candidate.IsAfterBackup() && offset < range.end) {
+      DistrustBase(candidate.base, offset);
+      range.end = AlignDown(offset, kMaxStripeUnit);
+    }
+    if (range.begin < range.end) covered.bases.emplace_back().range = range;
+  }
+  AppendUncoveredRanges(covered, GetSegmentRange(index, inode.segment_size), inode.lost_ranges);
+}
+
 }  // namespace
 
 void ClearSetIdBitsAsWrite(Inode& inode) {
@@ -304,6 +320,8 @@ Result<AuditedBases> BaseAuditor::ApplyFindings(Transaction& transaction, Inode&
   }
   if (!audit.has_lost_generation && !inode.has_restored_truncation)
     RecordLostOverwrites(transaction, inode, layout, findings.data_bytes, selected);
+  if (audit.may_have_lost_object && !audit.has_byte_counts)
+    RecordUncoveredData(inode, layout.index, selected);
 
   uint64_t lost_version = 0;
   for (const GroupId group : ListLayoutGroups(layout))
@@ -319,7 +337,8 @@ Result<AuditedBases> BaseAuditor::ApplyFindings(Transaction& transaction, Inode&
       std::ranges::copy(copy.extents, std::back_inserter(recent_extents));
   }
   // RecordLostOverwrites has then found each lost write that the backup has.
-  const bool are_byte_counts_exact = audit.may_have_lost_object && findings.old_copies.empty();
+  const bool are_byte_counts_exact =
+      audit.may_have_lost_object && audit.has_byte_counts && findings.old_copies.empty();
   for (Candidate& candidate : selected) {
     auto& [base, found, has_attempt] = candidate;
     const bool is_file_unchanged = base.modification_time == inode.attributes.modification_time;

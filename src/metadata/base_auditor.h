@@ -20,6 +20,8 @@ struct SegmentAudit {
   bool may_have_lost_object = false;
   bool has_tombstone = false;
   std::set<GroupId> unchanged_groups;  // Their objects are the same as in the backup's snapshot.
+  bool has_byte_counts =
+      false;  // With `may_have_lost_object`: the backup shows how much data each object had.
 };
 
 struct AuditedBases {

@@ -229,11 +229,13 @@ void RestoreAuditor::AuditBases(FileId file, Callback<void> done) {
   const size_t count = segments.size();
   auto audit_segment = [this, file, segments = std::move(segments)](size_t position, Callback<void> next) {
     const auto& [index, segment] = segments[position];
-    const bool may_have_lost_object =
-        segment.has_byte_counts && !segment.has_lost_generation && !audits_.at(file).has_tombstone;
+    // Without byte counts, a lost overwrite cannot be told from an expiry, which leaves one eviction record.
+    const bool may_have_lost_object = segment.has_unexplained_loss &&
+                                      (segment.has_byte_counts || !segment.has_evictions) &&
+                                      !segment.has_lost_generation && !audits_.at(file).has_tombstone;
     bases_->AuditSegment({file, index, audits_.at(file).generation.value_or(0), segment.has_lost_generation,
                           segment.has_bases || segment.has_evictions, may_have_lost_object,
-                          audits_.at(file).has_tombstone, segment.unchanged_groups},
+                          audits_.at(file).has_tombstone, segment.unchanged_groups, segment.has_byte_counts},
                          [this, file, segment = segment, may_have_lost_object,
                           next = std::move(next)](const Result<AuditedBases>& bases) mutable {
                            if (!bases) return next(ForwardError(bases));
@@ -271,7 +273,8 @@ void RestoreAuditor::RecordObject(const Inode& inode, const SegmentLayout& layou
   MigratedSegment& segment = audit.step_segments[layout.index];
   if (reply.data_end < backup.data_end && !is_lost && !was_truncated) {
     segment.missing_data_end = std::max(segment.missing_data_end, backup.data_end);
-    segment.has_byte_counts = backup.extent_digest && !inode.has_restored_truncation;
+    segment.has_unexplained_loss = !inode.has_restored_truncation;
+    segment.has_byte_counts = backup.extent_digest.has_value();
   }
   const uint64_t digest = reply.data_end != 0 ? reply.digest : 0;
   const bool has_no_new_data = reply.data_bytes == 0 || backup.extent_digest == reply.extent_digest;

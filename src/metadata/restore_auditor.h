@@ -45,7 +45,8 @@ class RestoreAuditor {
     // The highest data end in the backup of an object that now has a lower one. It was deleted, unless its
     // eviction records have expired or were lost with their group.
     uint64_t missing_data_end = 0;
-    bool has_byte_counts = false;  // BaseAuditor can tell which overwrites such an object has lost.
+    bool has_unexplained_loss = false;  // No unfinished truncation of the backup may have removed that data.
+    bool has_byte_counts = false;       // BaseAuditor can tell which overwrites such an object has lost.
     // Gives the objects that only evictions have changed their digests from the backup. BaseAuditor finds
     // the writes that have migrated.
     uint64_t digest_correction = 0;

@@ -298,9 +298,33 @@ TEST_F(ExpiryTest, KnownIssueExpiryAfterABackupOfFormat5ChangesTheModificationTi
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restored_time, modification_time), "restored_time");
 }
 
-// LOSS722, expected to fail.
-TEST_F(ExpiryTest, KnownIssueBackupOfFormat5NeedsTheGroupsThatKeepTheRecords) {
+TEST_F(ExpiryTest, BackupOfFormat5FindsBasesWithoutTheGroupsThatKeepTheirRecords) {
   const MemoryStoreImage backup = BackUpInFormat5();
+  MigrateAndExpire();
+  WipeGroupsWithObjects();
+  users_.clear();
+  ASSERT_OK(cluster_->RestoreMetadata(backup));
+  ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
+}
+
+TEST_F(ExpiryTest, BackupOfFormat5GivesAnErrorForALostOverwriteAndALostAppend) {
+  MigrateAndExpire();
+  const File writer = Open(AddUser());
+  const std::array<uint64_t, 2> offsets{kMiB, data_.size() + 8 * kMiB};
+  for (const uint64_t offset : offsets) ASSERT_OK(Write(writer, offset, "lost"));
+  Close(writer);
+  const MemoryStoreImage backup = BackUpInFormat5();
+  WipeGroupsWithObjects();
+  users_.clear();
+  ASSERT_OK(cluster_->RestoreMetadata(backup));
+  const File reader = Open(AddUser(), /*is_writable=*/false);
+  for (const uint64_t offset : offsets) EXPECT_ERROR(Read(reader, offset, 4), ErrorCode::kCorrupt);
+}
+
+// LOSS722, expected to fail.
+TEST_F(ExpiryTest, KnownIssueBackupWithoutDigestsNeedsTheGroupsThatKeepTheRecords) {
+  RunFor(6s);  // Flushes the store.
+  const MemoryStoreImage backup = cluster_->FindLeader()->image();
   MigrateAndExpire();
   WipeGroupsWithObjects();
   users_.clear();
