@@ -20,6 +20,8 @@ std::optional<GroupId> QueuedWrite::GetGroup() const {
       [](const auto& alternative) -> std::optional<GroupId> {
         if constexpr (requires { alternative.object; }) {
           return alternative.object.group;
+        } else if constexpr (requires { alternative.discard; }) {
+          return alternative.discard.object.group;
         } else if constexpr (requires { alternative.group; }) {
           return alternative.group;
         } else {

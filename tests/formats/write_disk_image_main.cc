@@ -43,6 +43,7 @@ class ImageWriter {
         WriteRecord{object, 2, {{{kObjectSize, kMaxFileSize - kObjectSize, {Epoch{2}, ++sequence_}, true}}}});
     Append(DiscardRecord{object, {harness_.PlanRead(object)->extents.front().extent}});
     AppendWrite({group, object.file, 2}, 100);
+    Append(ReplaceExtentsRecord{{{group, object.file, 2}}, {{0, kMiB, {Epoch{1}, 1}}}});
     Append(DropObjectRecord{{group, object.file, 2}});
     AppendWrite({GroupId{kGroupCount}, object.file, 1}, 100);
     Append(DropGroupRecord{GroupId{kGroupCount}});
@@ -57,6 +58,7 @@ class ImageWriter {
     Append(CommittedVersionsRecord{group, {{Epoch{2}, sequence_}}});
     Append(EmptyJoinRecord{group, Epoch{2}});
     Append(StaleObjectRecord{object});
+    Append(LostEpochsRecord{group, Epoch{1}, 7});
     AppendWrite({group, object.file, 3}, 100);
     Append(EvictExtentsRecord{{group, object.file, 3},
                               {{0, kMiB}, {Epoch{2}, sequence_}, BaseId{sequence_}, 100}});
