@@ -105,6 +105,15 @@ std::vector<ByteRange> ListGroupRanges(const StripeMap& map, GroupId group, Byte
   return ranges;
 }
 
+// True if all of `range` lies on `group`. An extent of a forgotten layout can span several units of `map`.
+bool IsOnGroup(const StripeMap& map, GroupId group, ByteRange range) {
+  const uint64_t unit = map.layout().stripe_unit;
+  for (uint64_t offset = AlignDown(range.begin, unit); offset < range.end; offset += unit) {
+    if (map.GetGroup(offset) != group) return false;
+  }
+  return true;
+}
+
 // Returns the most bytes that the object of `group` can have given to `bases` since the backup.
 uint64_t CountEvictableBytes(const BackupObjectRecord& backup, const StripeMap& map, GroupId group,
                              const std::vector<Candidate>& bases) {
@@ -253,7 +262,7 @@ Coroutine BaseAuditor::InspectObject(ObjectId object, const StripeMap& map, Obje
         findings.extents.push_back(range);
       }
       if (!extent.is_hole) data_bytes += extent.length;
-      if (!extent.is_hole && map.GetGroup(extent.offset) != object.group)
+      if (!extent.is_hole && !IsOnGroup(map, object.group, {extent.offset, extent.end()}))
         findings.moved_extents.push_back(range);
     }
     for (std::vector<ByteRange>* ranges : {&findings.extents, &findings.moved_extents})

@@ -35,6 +35,14 @@ void ForEachUnit(ByteRange range, uint64_t unit, Visitor visit) {
     visit(ByteRange{begin, std::min(range.end, AlignDown(begin, unit) + unit)});
 }
 
+// Appends the parts of `range` that lie on `group` to `parts`.
+void AppendGroupUnits(const StripeMap& stripes, GroupId group, ByteRange range,
+                      std::vector<ByteRange>& parts) {
+  ForEachUnit(range, stripes.layout().stripe_unit, [&](ByteRange part) {
+    if (stripes.GetGroup(part.begin) == group) parts.push_back(part);
+  });
+}
+
 }  // namespace
 
 // What the servers have sent for one piece. The bytes that no part has are zeros.
@@ -177,23 +185,18 @@ Coroutine SegmentReader::ListHiddenRanges(GroupId group, RangeSnapshot& snapshot
 
 void SegmentReader::ClassifyExtent(GroupId group, const Extent& extent, ByteRange range,
                                    std::span<const EvictionRecord> evictions, RangeSnapshot& snapshot) const {
-  // A hole also spans the units of other groups.
-  const auto append_own_units = [&](ByteRange whole, std::vector<ByteRange>& ranges) {
-    ForEachUnit(whole, stripes_.layout().stripe_unit, [&](ByteRange part) {
-      if (stripes_.GetGroup(part.begin) == group) ranges.push_back(part);
-    });
-  };
   const BaseRecord& base = *FindBase(stripes_.layout().bases, range.begin);
   const EvictionRecord* eviction = FindEviction(evictions, range.begin);
   if (MayPrecedeBase(*context_.map().FindGroup(group), extent.version, base.id,
                      eviction == nullptr ? BaseId{} : eviction->base)) {
     if (extent.is_hole) return;
-    append_own_units(range, snapshot.ignored_ranges);
+    AppendGroupUnits(stripes_, group, range, snapshot.ignored_ranges);
     uint64_t& data_end = std::ranges::find(snapshot.objects, group, &ObjectSnapshot::group)->data_end;
     if (range.begin < data_end && data_end <= range.end) data_end = 0;
   } else if (extent.is_hole && !IsLostPageVersion(extent.version)) {
+    // A hole also spans the units of other groups.
     for (const ByteRange& data : ClipRanges(base.data_ranges, {range.begin, std::min(range.end, base.end)}))
-      append_own_units(data, snapshot.hidden_ranges);
+      AppendGroupUnits(stripes_, group, data, snapshot.hidden_ranges);
   }
 }
 
@@ -205,13 +208,9 @@ Coroutine SegmentReader::SnapshotObject(GroupId group, RangeSnapshot& snapshot, 
   snapshot.objects.push_back(reply->snapshot);
   snapshot.has_exact_holes &= reply->has_exact_holes;
   snapshot.data_bytes += reply->data_bytes;
-  const bool has_moved = !stripes_.layout().moves.empty();
-  for (const ByteRange& range : ClipRanges(reply->data_ranges, snapshot.range)) {
-    // After a merge, a sealed object may have data in units that have moved, which no read returns.
-    ForEachUnit(range, has_moved ? stripes_.layout().stripe_unit : kMaxFileSize, [&](ByteRange part) {
-      if (!has_moved || stripes_.GetGroup(part.begin) == group) snapshot.stored_ranges.push_back(part);
-    });
-  }
+  // After a merge or a restore, an object may have data in the units of other groups, which no read returns.
+  for (const ByteRange& range : ClipRanges(reply->data_ranges, snapshot.range))
+    AppendGroupUnits(stripes_, group, range, snapshot.stored_ranges);
   ListHiddenRanges(group, snapshot, std::move(done));
 }
 
