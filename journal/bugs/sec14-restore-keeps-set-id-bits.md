@@ -7,5 +7,7 @@
 - **Tests.** `SetIdAuditTest.ChangedFileLosesItsSetIdBits` and `test_restore_makes_users_data_set_uid_root.py`.
 - **Cost.** The bits are also cleared if root made the change, or if the file had a writer at the backup.
 - **Remaining.** Without digests, an overwrite in place goes unnoticed ([OTHER11](other11-sizes-after-a-restore.md)) if the user got write permission only after the backup.
-  A listing or a mount's lookup can show the bits until the audit, and `chmod g-w` or `cp -a` then keeps them for good.
-  `test_chmod_restores_set_id_bits_of_changed_file.py`, from a model tester, is the expected failure. No fix was tried.
+- **Second fix.** A model tester found that a listing or a mount's lookup showed the bits before the audit, so `chmod g-w` or `cp -a` kept them for good. The wait in `chmod` did not help, because the new mode had already been computed from the old one.
+  Lookups and listings now wait for the audit of such a file too. A mount's listing does not wait, but gets no lease for the file, so the mount looks it up.
+  Tests: `LookUpAndListingShowNoSetIdBitsBeforeTheAudit` and `test_chmod_restores_set_id_bits_of_changed_file.py`.
+  After a restore, a lookup of a set-id file, or the library's listing of its directory, therefore waits for `metadata attach` and the file's disks.

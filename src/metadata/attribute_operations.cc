@@ -85,10 +85,6 @@ Result<void> ChangeTimes(Operation& operation, Inode& inode, const SetAttributes
   return {};
 }
 
-Result<void> WaitForAuditOfSetIdBits(Operation& operation, const Inode& inode) {
-  return (inode.attributes.mode & (S_ISUID | S_ISGID)) == 0 ? Result<void>() : WaitForAudit(operation, inode);
-}
-
 // Returns the inode at `path` if the caller has the access `mask` to its extended attribute `name`.
 Result<Inode> ResolveAttributeOwner(Operation& operation, const PathReference& path, std::string_view name,
                                     uint32_t mask) {
@@ -149,6 +145,14 @@ Result<EmptyReply> SetAcl(Operation& operation, const SetExtendedAttributeReques
 }
 
 }  // namespace
+
+bool HasUnauditedSetIdBits(const Inode& inode) {
+  return (inode.attributes.mode & (S_ISUID | S_ISGID)) != 0 && inode.NeedsAudit();
+}
+
+Result<void> WaitForAuditOfSetIdBits(Operation& operation, const Inode& inode) {
+  return HasUnauditedSetIdBits(inode) ? WaitForAudit(operation, inode) : Result<void>();
+}
 
 void ClearSetIdBits(const Credentials& credentials, Inode& inode) {
   uint32_t& mode = inode.attributes.mode;

@@ -246,6 +246,7 @@ Result<LookUpReply> FileLeaseTable::Execute(Operation& operation, const LookUpRe
   if (!path) return ForwardError(path);
   const std::optional<Inode>& inode = path->inode;
   if (inode) FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
+  if (inode) FAIRFS_RETURN_IF_ERROR(WaitForAuditOfSetIdBits(operation, *inode));
   const bool has_entry = inode && !request.name.empty();
   const Inode& base = inode && !has_entry ? *inode : path->directory;
   LookUpReply reply{.base = base.GetAttributes()};
@@ -276,7 +277,8 @@ Result<LeasedListReply> FileLeaseTable::Execute(Operation& operation, const Leas
     // A caller without search permission gets no attributes.
     if (holder == nullptr || entry.attributes.link_count == 0) break;
     const Result<Inode> inode = LoadInode(operation.transaction, FileId{entry.attributes.inode});
-    if (inode) GrantInodeLease(holder, *inode, reply.leases);
+    // A mount uses the attributes of a listing only under a lease.
+    if (inode && !HasUnauditedSetIdBits(*inode)) GrantInodeLease(holder, *inode, reply.leases);
   }
   return reply;
 }

@@ -287,7 +287,14 @@ Result<ReadLinkReply> Execute(Operation& operation, const ReadLinkRequest& reque
 }
 
 Result<ListReply> Execute(Operation& operation, const ListRequest& request) {
-  return ListDirectory(operation, request, /*needs_read_permission=*/true);
+  Result<ListReply> page = ListDirectory(operation, request, /*needs_read_permission=*/true);
+  if (!page) return page;
+  for (const DirectoryEntry& entry : page->entries) {
+    if ((entry.attributes.mode & (S_ISUID | S_ISGID)) == 0) continue;
+    const Result<Inode> inode = LoadInode(operation.transaction, FileId{entry.attributes.inode});
+    if (inode) FAIRFS_RETURN_IF_ERROR(WaitForAuditOfSetIdBits(operation, *inode));
+  }
+  return page;
 }
 
 Result<ListReply> ListDirectory(Operation& operation, const ListRequest& request,

@@ -32,6 +32,10 @@ Result<EmptyReply> Execute(Operation& operation, const RecordAccessRequest& requ
 void ClearSetIdBits(const Credentials& credentials, Inode& inode);
 // See Inode::writer_uid.
 void AddWriterUid(Inode& inode, uint32_t uid);
+// The audit of a restored file clears these bits if its data has changed. No reply may show them before that,
+// because `chmod g-w` or a copy would set them again.
+bool HasUnauditedSetIdBits(const Inode& inode);
+Result<void> WaitForAuditOfSetIdBits(Operation& operation, const Inode& inode);
 
 // scan_operations.cc
 Result<ScanReply> Execute(Operation& operation, const PreviewScanRequest& request);

@@ -131,6 +131,19 @@ TEST_F(RestoreAuditorTest, UnwrittenFileHasNoLostRangeWithoutABackupDigest) {
   EXPECT_EQ(CountLostRanges().value(), 0);
 }
 
+TEST_F(RestoreAuditorTest, LookUpAndListingShowNoSetIdBitsBeforeTheAudit) {
+  inode.attributes.mode = 04775;
+  RestoreInode();
+  const Address& leader = cluster.addresses[cluster.WaitForLeader()];
+  const LookUpRequest look_up{.base = inode.parent, .name = "f"};
+  const ListRequest list{.path = {inode.parent}, .max_entry_count = 10};
+  EXPECT_FALSE(client.CallServer(leader, client.Prepare(look_up)).has_value());
+  EXPECT_FALSE(client.CallServer(leader, client.Prepare(list)).has_value());
+  cluster.storage->data_end_reply = {.data_end = 200};
+  EXPECT_EQ(client.Call(look_up).value().entry.value().mode, 0775);
+  EXPECT_EQ(client.Call(list).value().entries.at(0).attributes.mode, 0775);
+}
+
 struct SetIdCase {
   uint32_t mode = 0;
   std::optional<uint64_t> backup_digest;  // The object's digest is 7.
