@@ -10,7 +10,8 @@ namespace {
 // Every write is conditional, and takes effect only in the session in which the leader has allowed it. The
 // head is the part of the record that one atomic write covers with any stripe unit. A record with a tail
 // reserves its range. Any other is accepted only during its lease on the lock, and a reservation waits for
-// the accepted ones, so none can take the head of a reserved range.
+// the accepted ones, so none can take the head of a reserved range. A reservation that has lost its lock with
+// nothing stored competes with the next append for its head; see LocateAppendRequest.
 class Append : public std::enable_shared_from_this<Append> {
  public:
   Append(HandleAccess access, std::span<const char> data, std::shared_ptr<ByteRange> prefix,
@@ -32,23 +33,45 @@ class Append : public std::enable_shared_from_this<Append> {
  private:
   void QueryEnd() {
     loss_count_ = access_.handle->loss_count();
-    access_.file->sizes->Query(
-        *access_.handle, deadline_, [this, self = shared_from_this()](Result<SizeSnapshot> snapshot) {
-          if (!snapshot) return Finish(ForwardError(snapshot));
-          generation_ = snapshot->generation;
-          access_.file->layouts->ObserveGeneration(generation_);
-          offset_ = snapshot->attributes.size;
-          end_ = offset_ + data_.size();
-          if (!snapshot->has_pending_append || !NeedsReservation()) return ClaimRange();
-          context_.executor.ScheduleAfter(ComputeBackoff(context_.executor, wait_count_++),
-                                          [self] { self->QueryEnd(); });
+    access_.file->sizes->Query(*access_.handle, deadline_,
+                               [this, self = shared_from_this()](Result<SizeSnapshot> snapshot) {
+                                 if (!snapshot) return Finish(ForwardError(snapshot));
+                                 generation_ = snapshot->generation;
+                                 access_.file->layouts->ObserveGeneration(generation_);
+                                 if (snapshot->has_tentative_append) return LocateRecord(*snapshot);
+                                 SetOffset({snapshot->attributes.size}, snapshot->has_pending_append);
+                               });
+  }
+
+  void LocateRecord(const SizeSnapshot& snapshot) {
+    access_.handle->CallWithHandle(
+        LocateAppendRequest{
+            .file = access_.handle->file(), .generation = generation_, .size = snapshot.attributes.size},
+        deadline_,
+        [this, self = shared_from_this(),
+         has_pending_append = snapshot.has_pending_append](Result<LocateAppendReply> reply) {
+          if (reply) return reply->offset ? SetOffset(*reply, has_pending_append) : AcquireLock();
+          if (reply.error().code != ErrorCode::kOutcomeUnknown) return Finish(ForwardError(reply));
+          Finish(deadline_.MakeExpiryError(false, "waiting for the offset of the append"));
         });
+  }
+
+  void SetOffset(const LocateAppendReply& location, bool has_pending_append) {
+    offset_ = *location.offset;
+    end_ = offset_ + data_.size();
+    has_tentative_append_ = location.has_tentative_append;
+    // Beside a tentative reservation, every pending append has a reservation too.
+    if (!has_pending_append || !NeedsReservation() || has_tentative_append_) return ClaimRange();
+    context_.executor.ScheduleAfter(ComputeBackoff(context_.executor, wait_count_++),
+                                    [self = shared_from_this()] { self->QueryEnd(); });
   }
 
   size_t GetHeadLength() const {
     return std::min<uint64_t>(data_.size(), kMinStripeUnit - offset_ % kMinStripeUnit);
   }
-  bool NeedsReservation() const { return GetHeadLength() < data_.size() || has_outlasted_lease_; }
+  bool NeedsReservation() const {
+    return GetHeadLength() < data_.size() || has_outlasted_lease_ || has_tentative_append_;
+  }
   bool HasLostSession() const { return access_.handle->loss_count() != loss_count_; }
 
   // A size that was read without the lock may lie inside another append.
@@ -62,13 +85,16 @@ class Append : public std::enable_shared_from_this<Append> {
         *is_held ? WriteHead() : AcquireLock();
       });
     }
-    // A reservation that outlasts the lock extends the file, so the append must go on after its deadline.
+    // Later appends may follow a reservation that outlasts the lock, so the append must go on after its
+    // deadline.
     GuardCallback();
-    lock_->Reserve(generation_, end_, {},
-                   [this, self = shared_from_this()](Result<AppendReservation> reservation) {
-                     if (!reservation) return Finish(ForwardError(reservation));
-                     reservation->end ? WriteHead() : AcquireLock();
-                   });
+    lock_->Reserve(
+        generation_, end_, {},
+        [this, self = shared_from_this()](Result<AppendReservation> reservation) {
+          if (!reservation) return Finish(ForwardError(reservation));
+          reservation->end ? WriteHead() : AcquireLock();
+        },
+        offset_);
   }
 
   // After the deadline the append goes on in the background, and is still a write in flight.
@@ -93,7 +119,9 @@ class Append : public std::enable_shared_from_this<Append> {
     GuardCallback();
     StartAppendingWrite(access_, {offset_, std::span(data_).first(GetHeadLength())}, MakePart(),
                         [this, self = shared_from_this()](const Result<void>& written) {
-                          if (written) return WriteTail(offset_ + GetHeadLength());
+                          if (written)
+                            return has_tentative_append_ ? ReportHead()
+                                                         : WriteTail(offset_ + GetHeadLength());
                           const ErrorCode code = written.error().code;
                           if (code == ErrorCode::kAlreadyExists && NeedsReservation() && HasLostSession())
                             return ResumeHead();
@@ -104,6 +132,16 @@ class Append : public std::enable_shared_from_this<Append> {
                             return AcquireLock();
                           Finish(ForwardError(written));
                         });
+  }
+
+  // Otherwise a later append could take this record for a part of a competitor's, and follow that one's
+  // range.
+  void ReportHead() {
+    access_.handle->CallWithHandle(
+        ReportAppendHeadRequest{.file = access_.handle->file(), .generation = generation_, .offset = offset_},
+        {}, [this, self = shared_from_this()](const Result<EmptyReply>&) {
+          WriteTail(offset_ + GetHeadLength());
+        });
   }
 
   // Lets the append continue in the present session, unless a reader has got its range as zeros.
@@ -206,8 +244,9 @@ class Append : public std::enable_shared_from_this<Append> {
   uint64_t generation_ = 0;
   uint64_t offset_ = 0;
   uint64_t end_ = 0;  // Of the record, or the lowest size of the truncations that have followed its head.
-  uint32_t wait_count_ = 0;           // For pending appends.
-  bool has_outlasted_lease_ = false;  // The next attempt may be as slow, so it has a reservation.
+  uint32_t wait_count_ = 0;            // For pending appends.
+  bool has_outlasted_lease_ = false;   // The next attempt may be as slow, so it has a reservation.
+  bool has_tentative_append_ = false;  // Of another client, when the offset was chosen.
   bool has_begun_writing_ = false;
   bool may_tail_unit_be_stored_ = false;
   bool has_ended_ = false;

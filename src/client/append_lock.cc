@@ -60,9 +60,11 @@ void AppendLock::Verify(const Deadline& deadline, Callback<bool> done) {
 }
 
 void AppendLock::Reserve(uint64_t generation, uint64_t end, const Deadline& deadline,
-                         Callback<AppendReservation> done) {
+                         Callback<AppendReservation> done, std::optional<uint64_t> begin) {
   access_.handle->CallWithHandle(
-      ReserveAppendRequest{.file = access_.handle->file(), .generation = generation, .end = end}, deadline,
+      ReserveAppendRequest{
+          .file = access_.handle->file(), .generation = generation, .end = end, .begin = begin},
+      deadline,
       [self = shared_from_this(), send_time = context_.executor.GetTime(),
        done = std::move(done)](Result<AppendReservation> reply) mutable {
         if (reply && reply->is_held && self->lease_end_time_ != TimePoint::min())

@@ -22,7 +22,8 @@ class AppendLock : public std::enable_shared_from_this<AppendLock> {
   // No other client gets the lock before this time.
   TimePoint lease_end_time() const { return lease_end_time_; }
   // Sends a ReserveAppendRequest.
-  void Reserve(uint64_t generation, uint64_t end, const Deadline& deadline, Callback<AppendReservation> done);
+  void Reserve(uint64_t generation, uint64_t end, const Deadline& deadline, Callback<AppendReservation> done,
+               std::optional<uint64_t> begin = std::nullopt);
   // Continues the renewals for another progress timeout.
   void RecordProgress() { progress_time_ = context_.executor.GetTime(); }
   // Ends the use of this object, after the operation's last write has ended. Continues in the background.

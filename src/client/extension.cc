@@ -20,7 +20,7 @@ class Extension : public std::enable_shared_from_this<Extension> {
         done_(std::move(done)) {}
 
   void AcquireLock() {
-    lock_->Acquire(deadline_, [this, self = shared_from_this()](const Result<void>& locked) {
+    auto query_size = [this, self = shared_from_this()](const Result<void>& locked) {
       if (!locked) return Finish(ForwardError(locked));
       access_.file->sizes->Query(*access_.handle, deadline_, [this, self](Result<SizeSnapshot> snapshot) {
         if (!snapshot) return Finish(ForwardError(snapshot));
@@ -30,7 +30,9 @@ class Extension : public std::enable_shared_from_this<Extension> {
             size < request_.size && size / kMinStripeUnit == request_.size / kMinStripeUnit;
         is_in_last_block ? WriteLastByte(snapshot->generation) : SendRequest();
       });
-    });
+    };
+    // With a `write_offset`, the size covers the tentative reservations too. This one conflicts with none.
+    lock_->Acquire(deadline_, std::move(query_size), /*write_offset=*/kMaxFileSize);
   }
 
  private:

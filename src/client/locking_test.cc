@@ -328,9 +328,76 @@ TEST_F(LockingTest, SilentAppenderDelaysOthersByLessThanThreeSeconds) {
     ASSERT_TRUE(executor.RunUntil([this] { return !isolated_hosts.empty(); }));
     EXPECT_OK(Append(*other, "next", {.timeout = 3s}));
     EXPECT_OK(FinishStalledAppend());
-    EXPECT_TRUE(Read(*other, 0, 8 * kMiB) ==
-                (type == WriteRequest::kType ? record + "next" : "next" + record));
+    const bool was_head_stored = type == WriteRequest::kType && number == 2;
+    EXPECT_TRUE(Read(*other, 0, 8 * kMiB) == (was_head_stored ? record + "next" : "next" + record));
   }
+}
+
+// `first` has reserved a range for a record with a tail, and dies before its head is stored.
+class AbandonedReservationTest : public LockingTest {
+ protected:
+  static constexpr uint64_t kInitialSize = kMiB - 8;
+
+  void SetUp() override {
+    LockingTest::SetUp();
+    appender = Open(first);
+    other = Open(second);
+    ASSERT_OK(Write(*other, kInitialSize - 1, "x"));
+    StartStalledAppend(*appender, record, /*write_count=*/0);
+    isolated_hosts = {"first"};
+  }
+
+  // The stalled append must follow `expected`, and leave no gap.
+  void ExpectAppendedData(const std::string& expected) {
+    EXPECT_EQ(GetSize(second), kInitialSize + expected.size());
+    EXPECT_EQ(FinishStalledAppend().value_or(0), kInitialSize + expected.size());
+    EXPECT_TRUE(Read(*other, kInitialSize, kMiB) == expected + record);
+  }
+
+  const std::string record = GenerateBytes(100'000);
+  std::shared_ptr<FileHandle> appender;
+  std::shared_ptr<FileHandle> other;
+};
+
+TEST_F(AbandonedReservationTest, NextAppendTakesTheRange) {
+  // It ends where the head of the stalled append would.
+  ASSERT_OK(Append(*other, "8 bytes.", {.timeout = 3s}));
+  ASSERT_OK(Append(*other, "last", {.timeout = 1s}));
+  ExpectAppendedData("8 bytes.last");
+}
+
+TEST_F(AbandonedReservationTest, NextAppendFollowsAWriteThatHasTakenTheHead) {
+  ASSERT_OK(Write(*other, kInitialSize, "pwrite"));
+  ASSERT_OK(Append(*other, "next", {.timeout = 3s}));
+  ExpectAppendedData("pwritenext");
+}
+
+TEST_F(AbandonedReservationTest, SessionExpiryDoesNotExtendTheFile) {
+  executor.RunFor(2 * kSessionTimeout);
+  ExpectAppendedData("");
+}
+
+TEST_F(AbandonedReservationTest, SettledSizeCancelsTheReservation) {
+  ASSERT_OK(Close(*other));
+  executor.RunFor(4min);
+  other = Open(second);
+  ASSERT_OK(Wait<FileAttributes>(
+      [&](auto done) { other->Truncate(kInitialSize + 1, /*grow_only=*/true, {}, std::move(done)); }));
+  ExpectAppendedData(std::string(1, '\0'));
+}
+
+TEST_F(LockingTest, ExpiredAppendPrecedesATruncationIntoItsTail) {
+  const auto appender = Open(first);
+  ASSERT_OK(Write(*appender, kMiB - 11, "x"));
+  const std::string record = GenerateBytes(100);
+  StartStalledAppend(*appender, record, /*write_count=*/1);
+  isolated_hosts = {"first"};
+  executor.RunFor(4min);
+  ASSERT_OK(Call(second, TruncateRequest{.path = {.path = "file"}, .size = kMiB + 20}));
+  const auto other = Open(second);
+  EXPECT_EQ(Append(*other, "next").value_or(0), kMiB + 20);
+  EXPECT_EQ(FinishStalledAppend().value_or(0), kMiB - 10);
+  EXPECT_TRUE(Read(*other, kMiB - 10, 200) == record.substr(0, 30) + "next");
 }
 
 TEST_F(LockingTest, AppendDoesNotUseASizeFromAfterTheLossOfItsLock) {

@@ -190,6 +190,7 @@ TEST_F(DelayedAppendTest, ReaderWaitsForAReservedAppendThatHasOutlastedItsSessio
   writer->Append(long_record, {kNoTimeout}, [](const Result<uint64_t>&) {});
   executor.RunFor(100ms);
   isolated_hosts.insert("first");
+  CompleteAppend(*reader);
   executor.RunFor(2 * kSessionTimeout);
   isolated_hosts.clear();
   executor.RunFor(10s);
@@ -201,7 +202,7 @@ TEST_F(DelayedAppendTest, ReaderWaitsForAReservedAppendThatHasOutlastedItsSessio
 
 TEST_F(DelayedAppendTest, ReaderWaitsForAnAppendWhoseCallTimesOutDuringTheRound) {
   const std::string long_record = GenerateBytes(2 * kMiB);
-  DelayWrites([](uint64_t) { return true; });
+  DelayWrites([](uint64_t offset) { return offset != 0; });
   writer->Append(long_record, {.timeout = 14s},
                  [](const Result<uint64_t>& offset) { EXPECT_ERROR(offset, ErrorCode::kOutcomeUnknown); });
   executor.RunFor(100ms);
@@ -212,7 +213,8 @@ TEST_F(DelayedAppendTest, ReaderWaitsForAnAppendWhoseCallTimesOutDuringTheRound)
   EXPECT_TRUE(Read(*reader, 0, long_record.size()) == long_record);
 }
 
-// `first` has written the head of a long record, and its session has expired.
+// `first` has written the head of a long record, another append has followed its range, and its session
+// expires.
 class ExpiredAppendTest : public DelayedAppendTest {
  protected:
   void SetUp() override {
@@ -222,6 +224,7 @@ class ExpiredAppendTest : public DelayedAppendTest {
                    [this](Result<uint64_t> result) { offset = std::move(result); });
     executor.RunFor(100ms);
     isolated_hosts.insert("first");
+    CompleteAppend(*reader);
   }
 
   Result<uint64_t> FinishAppend() {

@@ -91,7 +91,7 @@ class SizeQuery : public std::enable_shared_from_this<SizeQuery> {
     view_.attributes.size = std::max(view_.attributes.size, data_end_);
     view_.attributes.is_size_exact = true;
     done_(SizeSnapshot{view_.attributes, view_.generation, settled_size, prefix_size,
-                       pending_append_end_ > view_.attributes.size});
+                       pending_append_end_ > view_.attributes.size, view_.has_tentative_append});
   }
 
   ClientContext& context_;

@@ -15,7 +15,8 @@ struct SizeSnapshot {
   // The writers' settled prefix, up to FileView::append_floor. The storage servers answer after the leader,
   // so it is settled only once the next query has found that no append began below it meanwhile.
   uint64_t prefix_size = 0;
-  bool has_pending_append = false;  // A storage server has accepted one that ends past the size.
+  bool has_pending_append = false;    // A storage server has accepted one that ends past the size.
+  bool has_tentative_append = false;  // See LocateAppendRequest.
 };
 
 class HandleState;

@@ -11,12 +11,18 @@ namespace {
 // Of Inode::appending_clients and of Inode::detached_appends.
 constexpr size_t kMaxAppendCount = 64;
 
-// Erases the reservation that the client has under the lock, and returns its end.
-std::optional<uint64_t> RemoveReservation(Transaction& transaction, FileId file, ClientId client) {
+// Erases the reservation that the client has under the lock, and returns it.
+std::optional<AppendRecord> RemoveReservation(Transaction& transaction, FileId file, ClientId client) {
   const auto record = transaction.Get<AppendRecord>(MakeKey(Table::kAppend, file));
   if (!record || record->client != client) return std::nullopt;
   transaction.Erase(MakeKey(Table::kAppend, file));
-  return record->end;
+  return record;
+}
+
+void ExtendFile(Transaction& transaction, Inode& inode, uint64_t size) {
+  if (inode.attributes.size >= size) return;
+  inode.attributes.size = size;
+  SetChargedBytes(transaction, inode, std::max(inode.charged_bytes, size));
 }
 
 DetachedAppend* FindDetachedAppend(Inode& inode, ClientId client) {
@@ -34,8 +40,15 @@ void ClearUnusedFloor(Inode& inode) {
     inode.ClearAppendFloor();
 }
 
-// Whether an append without a reservation has lost its lock, and may still write at the end of the file.
-bool HasCompetingAppend(Inode& inode, ClientId holder) {
+// Cancels the reservation of an append whose head is another write's, so that it can write nothing.
+void CancelDisplacedAppend(Inode& inode, ClientId client) {
+  RemoveDetachedAppend(inode, client);
+  std::erase(inode.appending_clients, client);
+}
+
+// Whether an append that has lost its lock may still write its head at `offset`, the end of the file.
+bool HasCompetingAppend(Inode& inode, ClientId holder, std::optional<uint64_t> offset) {
+  if (offset && std::ranges::count(inode.detached_appends, offset, &DetachedAppend::begin) != 0) return true;
   return inode.has_unlocked_append || std::ranges::any_of(inode.appending_clients, [&](ClientId client) {
            return client != holder && FindDetachedAppend(inode, client) == nullptr;
          });
@@ -64,6 +77,7 @@ Result<void> BeginAppend(Transaction& transaction, FileId file, ClientId client,
   inode->has_unlocked_append |= inode->append_floor && clients.empty() && inode->detached_appends.empty();
   RemoveReservation(transaction, file, client);
   RemoveDetachedAppend(*inode, client);
+  if (write_offset) CoverTentativeAppends(transaction, *inode);
   for (const DetachedAppend& append : inode->detached_appends) {
     if (write_offset && !append.is_expired && *write_offset < append.end) {
       return MakeError(ErrorCode::kAlreadyExists, "another client is appending to file {} up to offset {}",
@@ -100,20 +114,18 @@ bool MayDetachAppend(Transaction& transaction, const AppendLeases& leases, FileI
 }
 
 void DetachAppend(Transaction& transaction, FileId file, ClientId client) {
-  const std::optional<uint64_t> end = RemoveReservation(transaction, file, client);
-  if (!end) return;
+  const std::optional<AppendRecord> record = RemoveReservation(transaction, file, client);
+  if (!record) return;
   Result<Inode> inode = LoadInode(transaction, file);
   if (!inode) return;
-  if (inode->attributes.size < *end) {
-    inode->attributes.size = *end;
-    SetChargedBytes(transaction, *inode, std::max(inode->charged_bytes, *end));
-  }
   std::vector<DetachedAppend>& appends = inode->detached_appends;
   if (const auto oldest = std::ranges::find(appends, true, &DetachedAppend::is_expired);
       appends.size() == kMaxAppendCount && oldest != appends.end()) {
     appends.erase(oldest);
   }
-  if (appends.size() < kMaxAppendCount) appends.push_back({client, *end});
+  const bool is_recorded = appends.size() < kMaxAppendCount;
+  if (is_recorded) appends.push_back({.client = client, .end = record->end, .begin = record->begin});
+  if (!is_recorded || !record->begin) ExtendFile(transaction, *inode, record->end);
   StoreInode(transaction, *inode);
 }
 
@@ -122,12 +134,29 @@ void ExpireAppend(Inode& inode, ClientId client) {
   if (std::erase(inode.appending_clients, client) != 0) ClearUnusedFloor(inode);
 }
 
+void CoverTentativeAppends(Transaction& transaction, Inode& inode) {
+  for (DetachedAppend& append : inode.detached_appends) {
+    if (std::exchange(append.begin, std::nullopt)) ExtendFile(transaction, inode, append.end);
+  }
+}
+
+void CancelTentativeAppends(Inode& inode, uint64_t offset) {
+  const auto is_cancelled = [=](const DetachedAppend& append) {
+    return append.begin && *append.begin >= offset;
+  };
+  if (std::erase_if(inode.detached_appends, is_cancelled) != 0) ClearUnusedFloor(inode);
+}
+
 void ClipAppends(Transaction& transaction, Inode& inode, uint64_t size) {
-  for (DetachedAppend& append : inode.detached_appends) append.end = std::min(append.end, size);
+  for (DetachedAppend& append : inode.detached_appends) {
+    append.end = std::min(append.end, size);
+    append.begin.reset();
+  }
   if (inode.handle_count == 0) return;
   std::string key = MakeKey(Table::kAppend, inode.GetId());
-  if (auto record = transaction.Get<AppendRecord>(key); record && size < record->end) {
-    record->end = size;
+  if (auto record = transaction.Get<AppendRecord>(key); record) {
+    record->end = std::min(record->end, size);
+    record->begin.reset();
     transaction.Put(std::move(key), *record);
   }
 }
@@ -148,9 +177,13 @@ Result<AppendReservation> Execute(Operation& operation, const ReserveAppendReque
   if (request.end > GetMaxSize(*inode))
     return MakeError(ErrorCode::kFileTooLarge, "end {} exceeds {}", request.end, GetMaxSize(*inode));
   if (request.end != 0) {
+    if (request.begin && *request.begin > request.end)
+      return MakeError(ErrorCode::kInvalidArgument, "begin {} exceeds end {}", *request.begin, request.end);
     if (!is_held || request.generation != inode->generation) return reply;
     FAIRFS_RETURN_IF_ERROR(ChargeReservation(transaction, *inode, request.end));
-    transaction.Put(std::move(key), AppendRecord{client, request.end, HasCompetingAppend(*inode, client)});
+    transaction.Put(
+        std::move(key),
+        AppendRecord{client, request.end, HasCompetingAppend(*inode, client, request.begin), request.begin});
     reply.end = request.end;
   } else if (is_held) {
     if (const auto record = transaction.Get<AppendRecord>(key)) reply.end = record->end;
@@ -162,6 +195,58 @@ Result<AppendReservation> Execute(Operation& operation, const ReserveAppendReque
     }
   }
   return reply;
+}
+
+Result<LocateAppendReply> Execute(Operation& operation, const LocateAppendRequest& request) {
+  Transaction& transaction = operation.transaction;
+  FAIRFS_RETURN_IF_ERROR(LoadHandle(operation, request.file, request.handle));
+  Result<Inode> inode = LoadInode(transaction, request.file);
+  if (!inode) return ForwardError(inode);
+  if (!HoldsAppendLock(transaction, request.file, operation.context.id.client) ||
+      request.generation != inode->generation)
+    return LocateAppendReply();
+  const uint64_t size = request.size;
+  uint64_t offset = size;
+  for (const DetachedAppend& append : std::vector(inode->detached_appends)) {
+    if (!append.begin) continue;
+    if (size <= *append.begin) {
+      offset = std::max(offset, *append.begin);
+    } else if (size < append.end && size % kMinStripeUnit == 0) {
+      offset = std::max(offset, append.end);  // Each of its writes but the last ends at such a size.
+    } else if (size >= append.end) {
+      FindDetachedAppend(*inode, append.client)->begin.reset();
+    } else if (size / kMinStripeUnit == *append.begin / kMinStripeUnit) {
+      CancelDisplacedAppend(*inode, append.client);
+    } else {
+      RemoveDetachedAppend(*inode, append.client);  // It fails at the other write, which ends at `size`.
+    }
+  }
+  StoreInode(transaction, *inode);
+  return LocateAppendReply{offset, inode->HasTentativeAppend()};
+}
+
+Result<EmptyReply> Execute(Operation& operation, const ReportAppendHeadRequest& request) {
+  Transaction& transaction = operation.transaction;
+  const ClientId client = operation.context.id.client;
+  FAIRFS_RETURN_IF_ERROR(LoadHandle(operation, request.file, request.handle));
+  Result<Inode> inode = LoadInode(transaction, request.file);
+  if (!inode) return ForwardError(inode);
+  std::string key = MakeKey(Table::kAppend, request.file);
+  std::optional<AppendRecord> record = transaction.Get<AppendRecord>(key);
+  const bool is_held = record && record->client == client;
+  // Only a client with a reservation has had the lock, and so may write.
+  if (request.generation != inode->generation || (!is_held && FindDetachedAppend(*inode, client) == nullptr))
+    return EmptyReply();
+  for (const DetachedAppend& append : std::vector(inode->detached_appends)) {
+    if (append.client != client && append.begin == request.offset)
+      CancelDisplacedAppend(*inode, append.client);
+  }
+  StoreInode(transaction, *inode);
+  if (is_held && record->begin == request.offset) {
+    record->is_contested = false;
+    transaction.Put(std::move(key), *record);
+  }
+  return EmptyReply();
 }
 
 Result<SettleAppendsReply> Execute(Operation& operation, const SettleAppendsRequest& request) {

@@ -39,7 +39,8 @@ FileView BuildView(Operation& operation, const Inode& inode, const HandleRecord&
       .lost_generations = inode.lost_generations,
       .zero_truncation_count = inode.zero_truncation_count,
       .lost_ranges = inode.lost_ranges,
-      .append_floor = inode.append_floor};
+      .append_floor = inode.append_floor,
+      .has_tentative_append = inode.HasTentativeAppend()};
 }
 
 // Whether a leader has issued `capability` to the caller for a handle of `file`, and it has not expired.
@@ -158,7 +159,7 @@ Result<void> SetSize(Operation& operation, Inode& inode, uint64_t size, uint64_t
     // Nothing can extend the file during a truncation, so requests for the same size share one.
     if (inode.attributes.size != size) return operation.WaitForTruncation(inode);
     operation.awaited_truncation = Truncation{inode.GetId(), inode.generation};
-  } else if (!inode.IsSizeExact() || size < inode.attributes.size) {
+  } else if (!inode.IsSizeExact() || size < inode.attributes.size || inode.HasTentativeAppend()) {
     StartTruncation(operation, inode, size, is_idle ? std::optional(inode.attributes.size) : std::nullopt);
   }
   if (is_growing) FAIRFS_RETURN_IF_ERROR(RaiseCharge(transaction, inode, size));
@@ -457,6 +458,7 @@ Result<TruncateReply> Execute(Operation& operation, const TruncateRequest& reque
         return MakeError(ErrorCode::kWouldBlock, "file {} has an unfinished append", inode->GetId());
       FAIRFS_RETURN_IF_ERROR(RaiseCharge(operation.transaction, *inode, request.size));
       inode->attributes.size = request.size;
+      CoverTentativeAppends(operation.transaction, *inode);
       MarkModified(operation, *inode, operation.transaction.time());
     }
   } else {

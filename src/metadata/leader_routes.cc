@@ -64,7 +64,8 @@ const Leader::Route* Leader::FindRoute(MessageType type) {
       SetQuotaRequest, ListQuotasRequest, RemoveQuotaRequest, GetPathUsageRequest, RecordAccessRequest,
       FindDataRangesRequest, PreviewScanRequest, ApplyScanRequest, JobActivityRequest, ListLocksRequest,
       SetPoolCodeRequest, AcceptChunkLossRequest, GetPoolPolicyRequest, ListClientsRequest,
-      EvictClientRequest, InspectFileRequest, GetParentRequest, ReclaimSpaceRequest>();
+      EvictClientRequest, InspectFileRequest, GetParentRequest, ReclaimSpaceRequest, LocateAppendRequest,
+      ReportAppendHeadRequest>();
   const auto route = routes.find(type);
   return route == routes.end() ? nullptr : &route->second;
 }

@@ -1,6 +1,7 @@
 #include "metadata/lost_writers.h"
 
 #include "common/concurrent_loop.h"
+#include "metadata/append_state.h"
 #include "metadata/data_end_query.h"
 #include "metadata/inodes.h"
 #include "protocol/migration.h"
@@ -29,6 +30,7 @@ void SettleSize(Transaction& transaction, Inode& inode, uint64_t data_end) {
   }
   inode.is_unwritten &= attributes.size == 0;
   inode.has_lost_writer = false;
+  CancelTentativeAppends(inode, attributes.size);  // Nothing of them is stored.
   StoreInode(transaction, inode);
 }
 

@@ -77,6 +77,8 @@ Result<void> CheckLockHandle(Operation& operation);
 // append_state.cc
 Result<AppendReservation> Execute(Operation& operation, const ReserveAppendRequest& request,
                                   AppendLeases& leases);
+Result<LocateAppendReply> Execute(Operation& operation, const LocateAppendRequest& request);
+Result<EmptyReply> Execute(Operation& operation, const ReportAppendHeadRequest& request);
 Result<SettleAppendsReply> Execute(Operation& operation, const SettleAppendsRequest& request);
 
 // admin_operations.cc

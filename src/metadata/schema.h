@@ -99,7 +99,7 @@ struct BufferGrantRecord {
   uint32_t handle_count = 0;  // With HandleRecord::is_buffering. Zero once the client's session has expired.
 };
 
-// The reservation of an append that has lost its lock. The file's size covers `end`.
+// The reservation of an append that has lost its lock.
 struct DetachedAppend {
   static constexpr size_t kRequiredFieldCount = 4;
 
@@ -107,6 +107,8 @@ struct DetachedAppend {
   uint64_t end = 0;
   bool is_expired = false;       // Its session has ended. See SettleAppendsRequest.
   uint64_t resuming_handle = 0;  // Through which it was last resumed after that, or zero.
+  // Present while it is tentative (see LocateAppendRequest). Otherwise the file's size covers `end`.
+  std::optional<uint64_t> begin;
 };
 
 // See metadata/trash.h.
@@ -194,6 +196,11 @@ struct Inode {
 
   // A restore may have lost its bases.
   bool MayHaveEvictions() const { return has_bases || !lost_generations.empty(); }
+
+  bool HasTentativeAppend() const {
+    return std::ranges::any_of(detached_appends,
+                               [](const DetachedAppend& append) { return append.begin.has_value(); });
+  }
 
   void ClearAppendFloor() {
     appending_clients.clear();
@@ -339,9 +346,10 @@ struct AppendRecord {
 
   ClientId client;
   uint64_t end = 0;
-  // Another append may take its head. If the file had grown to `end` by then, the range would remain as a
-  // gap.
+  // Another append may take its head. If a later append had followed `end` by then, the range would remain as
+  // a gap.
   bool is_contested = false;
+  std::optional<uint64_t> begin;  // See DetachedAppend.
 };
 
 struct HeldLock {

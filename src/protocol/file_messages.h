@@ -43,6 +43,7 @@ struct FileView {
   std::vector<ByteRange> lost_ranges;
   // An append in flight may have chosen any offset from this one on, whatever has extended the file since.
   std::optional<uint64_t> append_floor;
+  bool has_tentative_append = false;  // See LocateAppendRequest.
 };
 
 struct OpenReply {
@@ -268,7 +269,7 @@ struct SetLockRequest {
   HandleId handle = 0;  // Not needed to unlock.
   FileLock lock;
   // With a kAppend lock for a write whose offset is given. Fails with kAlreadyExists if that precedes the end
-  // of another client's unfinished append.
+  // of another client's unfinished append. The file grows to the ends of the tentative reservations.
   std::optional<uint64_t> write_offset;
 };
 
@@ -280,8 +281,8 @@ struct AppendReservation {
 };
 
 // Renews the kAppend lock, and records the end of an append that takes several writes, until the unlock. If
-// the client loses the lock first, the file grows to that end, so that no other append starts inside the
-// range.
+// the client loses the lock first, no other append starts inside the range: without `begin`, the file grows
+// to that end.
 struct ReserveAppendRequest {
   FAIRFS_METADATA_REQUEST(559, AppendReservation, true, kOpenFile);
 
@@ -290,6 +291,38 @@ struct ReserveAppendRequest {
   HandleId handle = 0;
   uint64_t generation = 0;  // In which the append got its offset. Nothing is reserved in another one.
   uint64_t end = 0;         // Zero returns the present reservation, and resumes one of an expired session.
+  // The offset of an append that writes one stripe unit after another. Makes the reservation tentative.
+  std::optional<uint64_t> begin;
+};
+
+struct LocateAppendReply {
+  std::optional<uint64_t> offset;  // Absent if the client has lost the lock, or the generation has changed.
+  bool has_tentative_append = false;  // The new append must reserve its range, and report its head.
+};
+
+// Returns the offset of the next append, which requires the kAppend lock. A reservation that has lost the
+// lock is tentative until the file's size covers it. The next append follows it if a part of it is stored.
+// Otherwise both have the same offset, and the first head to arrive gets the range.
+struct LocateAppendRequest {
+  FAIRFS_METADATA_REQUEST(1340, LocateAppendReply, true, kOpenFile);
+
+  RequestContext context;
+  FileId file;
+  HandleId handle = 0;
+  uint64_t generation = 0;
+  uint64_t size = 0;  // Of the file in `generation`, queried under the lock.
+};
+
+// Cancels the tentative reservations of other clients that begin at `offset`, where the head of this client's
+// append is stored.
+struct ReportAppendHeadRequest {
+  FAIRFS_METADATA_REQUEST(1341, EmptyReply, true, kOpenFile);
+
+  RequestContext context;
+  FileId file;
+  HandleId handle = 0;
+  uint64_t generation = 0;
+  uint64_t offset = 0;
 };
 
 struct SettleAppendsReply {
