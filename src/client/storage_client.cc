@@ -4,6 +4,7 @@
 #include "protocol/chunk_messages.h"
 #include "protocol/extent_messages.h"
 #include "protocol/server_time.h"
+#include "protocol/urgent_requests.h"
 #include "scheduler/tuning.h"
 
 namespace fairfs {
@@ -133,7 +134,8 @@ void StorageClient::RouteChunkRead(PendingRequest& pending) {
 
 void StorageClient::EnqueueRequest(PendingRequest& pending) {
   const StorageRequest& request = pending.request;
-  const auto [entry, is_new] = channels_.try_emplace({request.tag.job, request.target.disk});
+  const bool is_urgent = IsUrgentWrite(request.tag, request.kind == RequestKind::kWrite, request.length);
+  const auto [entry, is_new] = channels_.try_emplace({request.tag.job, request.target.disk, is_urgent});
   Channel& channel = entry->second;
   if (is_new) channel.window_bytes = kInitialWindowBytes;
   channel.queue.insert(pending.id);
@@ -154,7 +156,7 @@ void StorageClient::AvoidBottleneck(PendingRequest& pending, const GroupInfo& gr
   });
   if (other == group.members.end()) return;
   const auto is_bottleneck = [&](DiskId disk) {
-    const auto entry = channels_.find(std::pair(request.tag.job, disk));
+    const auto entry = channels_.find(std::tuple(request.tag.job, disk, false));
     return entry != channels_.end() && now < entry->second.bottleneck_end_time;
   };
   const bool is_target_bottleneck = is_bottleneck(request.target.disk);

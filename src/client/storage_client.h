@@ -274,7 +274,8 @@ class StorageClient {
   TimePoint slow_write_time_;  // When an attempt last took a quarter of the timeout, or that was lowered.
   uint64_t last_request_id_ = 0;
   absl::btree_map<uint64_t, std::unique_ptr<PendingRequest>> requests_;
-  absl::node_hash_map<std::pair<JobId, DiskId>, Channel> channels_;
+  // Urgent writes have channels of their own, so that they wait for no other request.
+  absl::node_hash_map<std::tuple<JobId, DiskId, bool>, Channel> channels_;
   bool is_check_scheduled_ = false;
   TimePoint purge_time_;
 };

@@ -9,6 +9,7 @@
 #include "common/backoff.h"
 #include "protocol/migration.h"
 #include "protocol/retirement.h"
+#include "protocol/urgent_requests.h"
 
 namespace fairfs {
 namespace {
@@ -789,6 +790,7 @@ class WriteTransfer final : public Transfer {
     request.kind = RequestKind::kWrite;
     request.write = piece.write;
     request.ignores_lost_locks = append_part_ && append_part_->is_reserved;
+    if (append_part_ && request.length <= kMinStripeUnit) request.tag.ordering_key = kUrgentOrderingKey;
     // The units of an append and the kernel's dirty pages are written in turn, so their delays would add up
     // while other clients wait for the append lock or for access to the file.
     request.may_be_paced = may_be_paced_ && !append_part_ && !(condition_ && condition_->is_dirty_page);

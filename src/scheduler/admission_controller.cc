@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/urgent_requests.h"
+
 namespace fairfs {
 namespace {
 
@@ -57,8 +59,10 @@ std::optional<ServiceReceipt> AdmissionController::ReserveOrDefer(const RequestT
   // The ordering key is the same in each attempt, so it identifies the request's position among the deferred.
   const WallTime cohort_key(tag.ordering_key.time_since_epoch() / kRoundTime * kRoundTime);
   double older_bytes = 0;
+  bool has_later_requests = false;
   if (const auto job = deferred_.find(tag.job); job != deferred_.end()) {
     for (auto& [key, cohort] : job->second) {
+      has_later_requests |= key > cohort_key;
       if (key < cohort_key) older_bytes += cohort.bytes;
       if (key == cohort_key && tag.client_wait >= kMinRetryDelay)
         cohort.bytes -= std::min(cohort.bytes, bytes);
@@ -69,7 +73,11 @@ std::optional<ServiceReceipt> AdmissionController::ReserveOrDefer(const RequestT
   const double held_bytes =
       std::min(older_bytes, std::max(0.0, allowance.allowed_bytes) * (1 - kPressureFraction));
   const bool has_memory = admitted_bytes_ == 0 || admitted_bytes_ + bytes <= max_admitted_bytes_;
-  if (has_memory && allowance.queued_bytes + held_bytes <= allowance.allowed_bytes) {
+  const bool has_allowance = allowance.queued_bytes + held_bytes <= allowance.allowed_bytes;
+  // Small writes have an allowance first, so urgent ones would otherwise take the whole limit.
+  const bool is_rationed = IsUrgentWrite(tag, is_write, bytes) && queue_.IsAtLimit(tag.job) &&
+                           (has_later_requests || !has_allowance);
+  if (has_memory && (is_rationed ? queue_.AdmitUrgentWrite(tag.job, bytes) : has_allowance)) {
     queue_.ReserveBytes(tag.job, is_write, static_cast<int64_t>(bytes));
     return std::nullopt;
   }

@@ -3,6 +3,8 @@
 
 #include <algorithm>
 
+#include "protocol/urgent_requests.h"
+
 namespace fairfs {
 namespace {
 
@@ -40,6 +42,9 @@ constexpr Duration kMaxLimitDelay = 2 * kRoundTime;
 // The part of a request's wait in its client that counts towards the disk's lead on the job's limit. With
 // kMaxClientAge, the lead that admitted an old request would fall before that request is served.
 constexpr Duration kMaxLimitedClientAge = 60s;
+// Urgent writes may pass the other requests of their job with this part of its limit, on all disks together.
+constexpr double kUrgentLimitFraction = 0.5;
+constexpr uint64_t kMinUrgentBytes = 512;  // A smaller write is charged as much.
 // Bounds what one request adds to the estimate of its job's bytes in flight.
 constexpr Duration kMaxCountedClientWait = 10s;
 // By this age, a deferred request is part of that estimate on all disks.
@@ -103,6 +108,9 @@ void FairQueue::RecordArrival(const RequestTag& tag, bool is_write, uint64_t byt
   RecordRequestSize(flow, is_write, bytes);
   flow.reserved_cost = std::max(0.0, flow.reserved_cost - flow.request_cost);
   if (!flow.head() && !TagQueue::IsAtLimit(flow, now)) flow.exempt_bytes = flow.request_bytes;
+  // The disk may serve the job's queued requests first. Admission has bounded them.
+  if (IsUrgentWrite(tag, is_write, bytes) && flow.share().limit_bytes_per_s > 0)
+    flow.exempt_bytes = flow.in_flight.queued_bytes + flow.request_bytes;
   const Duration client_wait = std::clamp<Duration>(
       tag.client_wait, 0s, flow.share().limit_bytes_per_s > 0 ? kMaxLimitedClientAge : kMaxClientAge);
   flow.in_flight.round_client_byte_seconds +=
@@ -337,6 +345,21 @@ Duration FairQueue::ComputeLimitDelay(JobId job, uint64_t bytes) const {
   const double seconds = static_cast<double>(bytes) / limit_bytes_per_s;
   if (seconds < ConvertToSeconds(kRoundTime)) return {};
   return ConvertFromSeconds(std::min(kLimitDelayFraction * seconds, ConvertToSeconds(kMaxLimitDelay)));
+}
+
+bool FairQueue::IsAtLimit(JobId job) const {
+  return TagQueue::IsAtLimit(flows_.at(job), executor_.GetTime());
+}
+
+bool FairQueue::AdmitUrgentWrite(JobId job, uint64_t bytes) {
+  const TimePoint now = executor_.GetTime();
+  Flow& flow = TouchFlow(job, now);
+  if (now < flow.next_urgent_time) return false;
+  const double bytes_per_s =
+      kUrgentLimitFraction * flow.share().limit_bytes_per_s / flow.estimator.disk_count();
+  flow.next_urgent_time =
+      now + ConvertFromSeconds(static_cast<double>(std::max(bytes, kMinUrgentBytes)) / bytes_per_s);
+  return true;
 }
 
 double FairQueue::GetCapacitySeconds() const {

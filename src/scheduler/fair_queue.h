@@ -94,6 +94,10 @@ class FairQueue {
   ByteAllowance ComputeAllowance(const RequestTag& tag, bool is_write, uint64_t bytes, double wait_seconds);
   // Returns the time for which a request of `bytes` must have waited in its client before it is admitted.
   Duration ComputeLimitDelay(JobId job, uint64_t bytes) const;
+  // These follow ComputeAllowance. The second requires the first, and returns whether an urgent write may
+  // pass the requests that wait for the limit. It is charged as usual, so those wait longer.
+  bool IsAtLimit(JobId job) const;
+  bool AdmitUrgentWrite(JobId job, uint64_t bytes);
   // Counts `bytes` as queued until they arrive or the round ends. A negative value takes that back.
   void ReserveBytes(JobId job, bool is_write, int64_t bytes);
   // `deferred_bytes` covers all requests of the job that are expected to return.

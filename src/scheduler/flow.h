@@ -90,6 +90,7 @@ struct Flow : JobTags {
   // What is left of a request that found its job below its limit and without a queue. If it waited for the
   // limit after its first slice, other disks would not learn of the rest and would admit more.
   double exempt_bytes = 0;
+  TimePoint next_urgent_time = TimePoint::min();  // See FairQueue::AdmitUrgentWrite.
   double queued_cost = 0;
   double reserved_cost = 0;   // Admitted in this round, and not yet in the engine.
   double queued_seconds = 0;  // The disk time of both.
