@@ -40,8 +40,6 @@ constexpr Duration kMaxLeaderlessTrialTime = 24s;  // Below the election timeout
 constexpr Duration kMaxAdditionDelayPerMember = 10s;
 constexpr Duration kCatchUpTimeout = 30s;
 constexpr int kMaxMismatchCount = 3;
-// One may have been down, and one rolled back, together with a member's host.
-constexpr size_t kMaxStorageWitnessCount = 3;
 
 // The other members that have answered a linearizable read.
 struct Quorum {
@@ -202,7 +200,8 @@ class EtcdLauncher {
     for (uint32_t server = 0; server < config_.storage_servers.size(); ++server) {
       if (storage_servers.contains(server) || !removed_servers.contains(server)) ++server_count;
     }
-    const size_t required_count = std::min(kMaxStorageWitnessCount, (server_count + 1) / 2);
+    // Any half includes a server of every majority, such as the one that has seen an accepted loss.
+    const size_t required_count = (server_count + 1) / 2;
     if (storage_servers.size() < required_count)
       observation.missing_storage_server_count = required_count - storage_servers.size();
     observation.members[report_.index].report = report_;

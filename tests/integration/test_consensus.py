@@ -365,6 +365,15 @@ def test_hosts_whose_loss_was_accepted_acknowledge_no_change(start_cluster: Star
     assert result.returncode == 1 and "metadata servers: " in result.stderr
 
 
+def test_hosts_whose_loss_was_accepted_wait_beside_a_minority_of_storage_servers(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster("--servers", 7)
+    accept_loss_of_two_hosts(cluster, server_indexes=[0, 1, 2, 3])
+    control_daemons(cluster, "restart", server=[4, 5, 6])
+    assert "more storage servers" in control_daemons(cluster, "restart", etcd=[1, 2], metadata=[1, 2])
+
+
 def test_hosts_whose_loss_was_accepted_wait_and_join_the_survivor(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--servers", 2)
     accept_loss_of_two_hosts(cluster, server_indexes=[0, 1])
