@@ -24,9 +24,18 @@ Tests: `ChangeWaitsForDisksOnlyWhileAServerIsDown`, `StalledDiskDelaysOnlyOneCha
 In that state each change, opens included, takes one or two more disk flushes, and a stream of changes keeps those three disks flushing.
 Beside a writer on modelled hard disks, a model tester measured 0.14 of the usual rate for `mkdir` and for opens, and 0.25 for appends, on a loaded machine. `StoreLogMarkRequest` is new.
 
-**What remains.** The leader notices the first host's failure at its next poll, up to 0.75 s later. A change in that interval has two witnesses until the disks' next flush
-(`KnownIssueChangeBeforeTheFirstFailedPollHasNoThirdWitness`, expected to fail). Covering it would make every change wait for a third host.
-The start does not wait for those three storage servers in particular, so one of them must be up within its 10 s.
+**Fourth fix.** The leader noticed the first host's failure only at its next poll, up to 0.75 s later, and a change in that interval had two witnesses. No detector can close that interval, so the reply to
+every change now waits until all metadata servers have flushed the log's position (`WitnessLogRequest`). If one fails to, the disks take over at once. Concurrent changes share a flush.
+It cannot overlap the commit, because a witness that is ahead of the log stops the cluster. Tests: `ChangeBeforeTheFirstFailedPollHasAThirdWitness`, which was the expected failure, and `FollowersWitnessAChangeBeforeItsReply`.
+
+Each change takes one more round trip and flush, and waits for the slowest metadata server, for at most 0.5 s once in 10 s. Three alternating runs of `mkdir` on a mount, with all hosts on one virtual disk and a load average of 80 on 32 cores:
+
+| | Before | After |
+| --- | --- | --- |
+| Median of one thread, ms | 6.19, 5.91, 6.92 | 8.26, 8.03, 8.30 |
+| 32 threads, per second | 1,768, 1,742, 1,615 | 1,462, 1,401, 1,356 |
+
+**Limits.** A change is still acknowledged if a metadata server and all three disks fail to witness it. The start does not wait for those three storage servers in particular, so one of them must be up within its 10 s.
 
 Also rejected, on paper: waiting for the third host whenever the two that remain include one that was down. It covers this case, but a power loss with a stale and a dead host would then need an operator,
 which `test_power_loss_with_a_stale_and_a_dead_host_needs_no_operator` forbids.

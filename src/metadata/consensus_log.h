@@ -65,6 +65,8 @@ class ConsensusLog {
   virtual void ReclaimSpace(Callback<void> done) = 0;
   // Returns the latest head that this server has seen, also before it restarted.
   virtual LogMark GetWitnessedMark() const = 0;
+  // Durably records a head of the same log that another server has seen.
+  virtual void StoreWitnessedMark(LogMark mark, Callback<void> done) = 0;
 };
 
 }  // namespace fairfs

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/concurrent_loop.h"
+#include "metadata/peer_messages.h"
 #include "protocol/cluster_messages.h"
 
 namespace fairfs {
@@ -16,7 +17,7 @@ constexpr Duration kRetryDelay = 10s;
 }  // namespace
 
 void DiskWitness::DelayReply(Callback<Message>& done) {
-  if (poller_.AreAllWitnessing()) return;
+  if (poller_.AreAllWitnessing() && poller_.servers().size() == 1) return;
   done = [this, done = std::move(done)](Result<Message> reply) mutable {
     if (!reply) return done(std::move(reply));
     next_waiters_.emplace_back(
@@ -30,6 +31,29 @@ void DiskWitness::DelayReply(Callback<Message>& done) {
 void DiskWitness::StartRound() {
   if (!round_waiters_.empty() || next_waiters_.empty()) return;
   round_waiters_.swap(next_waiters_);
+  const LogMark mark = replica_.GetStatus().witnessed;
+  const bool are_servers_usable = poller_.AreAllWitnessing() && executor_.GetTime() >= server_retry_time_;
+  are_servers_usable ? StoreOnServers(mark) : StoreOnDisks(mark);
+}
+
+// That includes this one, whose etcd member need not have been in the majority.
+void DiskWitness::StoreOnServers(LogMark mark) {
+  auto store_mark = [this, mark](size_t index, Callback<void> done) {
+    SendRequest(transport_, poller_.servers()[index].address, WitnessLogRequest{mark}, kFlushTimeout,
+                [done = std::move(done)](const Result<EmptyReply>& reply) mutable {
+                  reply ? done({}) : done(ForwardError(reply));
+                });
+  };
+  auto finish = [this, mark](const Result<void>& stored) {
+    if (stored) return EndRound();
+    server_retry_time_ = executor_.GetTime() + kRetryDelay;
+    StoreOnDisks(mark);
+  };
+  const size_t count = poller_.servers().size();
+  RunConcurrentLoop(count, count, lifetime_.Guard(store_mark), lifetime_.Guard(finish));
+}
+
+void DiskWitness::StoreOnDisks(LogMark mark) {
   std::erase_if(retry_times_, [this](const auto& entry) { return entry.second <= executor_.GetTime(); });
   std::vector<DiskInfo> disks;
   for (const DiskInfo& disk : map_.disks) {
@@ -40,7 +64,7 @@ void DiskWitness::StartRound() {
       disks.push_back(disk);
     }
   }
-  auto store_mark = [this, disks, mark = replica_.GetStatus().witnessed](size_t index, Callback<void> done) {
+  auto store_mark = [this, disks, mark](size_t index, Callback<void> done) {
     const DiskInfo& disk = disks[index];
     SendRequest(transport_, disk.address, StoreLogMarkRequest{disk.id, mark, map_.GetIdentity()},
                 kFlushTimeout,
@@ -50,13 +74,14 @@ void DiskWitness::StartRound() {
                   done({});
                 }));
   };
-  auto end_round = [this](const Result<void>&) {
-    for (Callback<void>& waiter : std::exchange(round_waiters_, {})) waiter({});
-    StartRound();
-  };
-  if (disks.empty()) return end_round({});
+  if (disks.empty()) return EndRound();
   RunConcurrentLoop(disks.size(), disks.size(), lifetime_.Guard(std::move(store_mark)),
-                    lifetime_.Guard(end_round));
+                    lifetime_.Guard([this](const Result<void>&) { EndRound(); }));
+}
+
+void DiskWitness::EndRound() {
+  for (Callback<void>& waiter : std::exchange(round_waiters_, {})) waiter({});
+  StartRound();
 }
 
 void DiskWitness::FailWaiters() {

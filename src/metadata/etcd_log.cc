@@ -79,6 +79,11 @@ class EtcdLog final : public ConsensusLog {
     trim_thread_.Run<void>([this] { return maintenance_.ReclaimSpace(); }, std::move(done));
   }
   LogMark GetWitnessedMark() const override { return witness_ == nullptr ? LogMark() : witness_->GetMark(); }
+  void StoreWitnessedMark(LogMark mark, Callback<void> done) override {
+    FAIRFS_CHECK(witness_ != nullptr);
+    witness_->RecordMark(mark);
+    witness_->Flush(std::move(done));
+  }
 
  private:
   // A follower would forward each append to the leader, which costs a round trip.

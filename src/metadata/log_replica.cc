@@ -105,6 +105,11 @@ LogMark LogReplica::GetWitnessedMark() const {
   return is_mark_later ? mark : LogMark{position_.log_id, read_index_};
 }
 
+void LogReplica::StoreWitnessedMark(LogMark mark, Callback<void> done) {
+  if (mark.log_id == position_.log_id) return log_.StoreWitnessedMark(mark, std::move(done));
+  done(MakeError(ErrorCode::kUnavailable, "log_id {:x} differs from {:x}", mark.log_id, position_.log_id));
+}
+
 ReplicaStatus LogReplica::GetStatus() const {
   ReplicaState state = HasLease() ? ReplicaState::kCurrent : state_;
   if (!HasLease() && !is_copying_ && executor_.GetTime() - page_time_ > kMaxPageAge)

@@ -60,6 +60,8 @@ class LogReplica {
   // Returns the address of another server that appears to be the leader, or an empty string.
   Address GetLeaderHint() const;
   ReplicaStatus GetStatus() const;
+  // Fails unless `mark` belongs to this server's log.
+  void StoreWitnessedMark(LogMark mark, Callback<void> done);
 
   void SetPeerEvidence(PeerEvidence evidence);
   // For a few seconds, suspends elections, and lets the server with the latest state restart the log at

@@ -37,12 +37,11 @@ LogWitness::LogWitness(EventLoop& loop, FileDescriptor file, LogMark mark)
 }
 
 void LogWitness::RecordMark(LogMark mark) {
-  const LogMark old_mark = GetMark();
-  if (mark.index == 0 || (mark.log_id == old_mark.log_id && mark.index <= old_mark.index)) return;
+  const std::lock_guard lock(mutex_);
+  if (mark.index == 0 || (mark.log_id == mark_.log_id && mark.index <= mark_.index)) return;
   const std::string record = EncodeMark(mark);
   if (pwrite(file_.get(), record.data(), record.size(), 0) < 0)
     spdlog::warn("{}", MakeSystemError(errno, "cannot record the log position").value().message);
-  const std::lock_guard lock(mutex_);
   mark_ = mark;
 }
 
@@ -54,11 +53,19 @@ LogMark LogWitness::GetMark() const {
 void LogWitness::FlushIfChanged() {
   const LogMark mark = GetMark();
   if (mark == flushed_mark_ || std::exchange(is_flushing_, true)) return;
-  flusher_.Run<bool>([this] { return fdatasync(file_.get()) == 0; },
-                     lifetime_.Guard([this, mark](const Result<bool>& is_flushed) {
-                       is_flushing_ = false;
-                       if (is_flushed.value_or(false)) flushed_mark_ = mark;
-                     }));
+  Flush(lifetime_.Guard([this, mark](const Result<void>& flushed) {
+    is_flushing_ = false;
+    if (flushed) flushed_mark_ = mark;
+  }));
+}
+
+void LogWitness::Flush(Callback<void> done) {
+  flusher_.Run<void>(
+      [this]() -> Result<void> {
+        if (fdatasync(file_.get()) != 0) return MakeSystemError(errno, "cannot flush the log position");
+        return {};
+      },
+      std::move(done));
 }
 
 }  // namespace fairfs

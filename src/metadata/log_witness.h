@@ -17,9 +17,11 @@ class LogWitness {
   static Result<std::unique_ptr<LogWitness>> Open(EventLoop& loop, const std::string& path);
   LogWitness(EventLoop& loop, FileDescriptor file, LogMark mark);
 
-  // Ignores an earlier position of the same log. May run on one other thread.
+  // Ignores an earlier position of the same log. May run on any thread.
   void RecordMark(LogMark mark);
   LogMark GetMark() const;
+  // Makes the recorded mark survive a power loss.
+  void Flush(Callback<void> done);
 
  private:
   void FlushIfChanged();

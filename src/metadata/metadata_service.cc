@@ -185,6 +185,12 @@ void MetadataService::RegisterHandlers() {
                                                 [](const auto& request) { return request.bases.size(); });
   dispatcher_.Register<GetReplicaStatusRequest>([this](const Peer&, const GetReplicaStatusRequest&,
                                                        Callback<ReplicaStatus> done) { done(GetStatus()); });
+  dispatcher_.Register<WitnessLogRequest>(
+      [this](const Peer&, const WitnessLogRequest& request, Callback<EmptyReply> done) {
+        replica_.StoreWitnessedMark(request.mark, [done = std::move(done)](Result<void> stored) mutable {
+          stored ? done(EmptyReply()) : done(ForwardError(stored));
+        });
+      });
   dispatcher_.Register<ExportStoreRequest>(
       [this](const Peer&, const ExportStoreRequest&, Callback<ExportStoreReply> done) {
         snapshot_source_.HandleExport(std::move(done));

@@ -79,13 +79,22 @@ TEST_F(MetadataServiceTest, StalledDiskDelaysOnlyOneChange) {
   cluster.executor.RunFor(5s);
 }
 
-// LOSS23, expected to fail.
-TEST_F(MetadataServiceTest, KnownIssueChangeBeforeTheFirstFailedPollHasNoThirdWitness) {
+TEST_F(MetadataServiceTest, ChangeBeforeTheFirstFailedPollHasAThirdWitness) {
   const size_t leader = cluster.WaitForLeader();
   cluster.executor.RunFor(3100ms);  // Ends between two polls.
   cluster.Kill((leader + 1) % 3);
   MakeFiles("file", 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster.storage->stored_marks.empty()), "stored_marks");
+  EXPECT_FALSE(cluster.storage->stored_marks.empty());
+}
+
+TEST_F(MetadataServiceTest, FollowersWitnessAChangeBeforeItsReply) {
+  cluster.WaitForLeader();
+  cluster.executor.RunFor(3s);
+  for (int index = 0; index < 10; ++index) {
+    const uint64_t old_index = cluster.log_state.head.index;
+    ASSERT_OK(client.MakeFile(std::to_string(index)));
+    for (const auto& server : cluster.servers) EXPECT_GT(server->log.GetWitnessedMark().index, old_index);
+  }
 }
 
 TEST_F(MetadataServiceTest, FullRestartReplaysTheLog) {

@@ -29,6 +29,15 @@ struct GetReplicaStatusRequest {
   using Reply = ReplicaStatus;
 };
 
+// The receiver stores `mark` as if it had read that entry. See DiskWitness.
+struct WitnessLogRequest {
+  static constexpr MessageType kType = 1342;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = EmptyReply;
+
+  LogMark mark;
+};
+
 struct SnapshotPage {
   uint64_t snapshot_id = 0;
   std::vector<KeyValue> entries;  // Empty at the end. The first entry of a snapshot is its AppliedPosition.

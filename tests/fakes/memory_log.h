@@ -38,6 +38,10 @@ class MemoryLog final : public ConsensusLog {
   void ReclaimSpace(Callback<void> done) override;
   // Unlike a real server, forgets the mark when it restarts.
   LogMark GetWitnessedMark() const override { return witnessed_; }
+  void StoreWitnessedMark(LogMark mark, Callback<void> done) override {
+    if (mark.index > witnessed_.index) witnessed_ = mark;
+    executor_.Post([done = std::move(done)]() mutable { done({}); });
+  }
 
  private:
   template <typename T>
