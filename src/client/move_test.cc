@@ -441,6 +441,36 @@ TEST_F(MoveTest, KnownIssueOverwriteOnFullServersGetsNoSpace) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_out_of_space), "is_out_of_space");
 }
 
+// SEC7, expected to fail. A modified client repeats a write for a segment that it has never allocated.
+class ForgedWriteTest : public MoveTest, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(ForgedWriteTest, KnownIssueDataOutsideTheLayoutIsStored) {
+  const auto file = Open(first);
+  const FileId id{file->GetAttributes().inode};
+  std::optional<std::pair<Address, Message>> forged_write;
+  first.transport.interceptor = [&](const Address& address, const Message& message, Callback<Message>&) {
+    if (message.type != WriteRequest::kType) return false;
+    WriteRequest request = Decode<WriteRequest>(message.body).value();
+    request.id.client.value += 1;
+    request.target.object.segment = 1000;
+    request.target.generation += GetParam();
+    forged_write = {address,
+                    Message{message.type, Encode(request), Buffer::CopyFrom(message.payload.view())}};
+    return false;
+  };
+  ASSERT_OK(Write(*file, 0, GenerateBytes(kMinStripeUnit)));
+  first.transport.interceptor = nullptr;
+  ASSERT_OK(Close(*file));
+  const uint64_t byte_count = SumDataBytes(id);
+  std::ignore = Wait<Message>([&](auto done) {
+    first.transport.Call(forged_write->first, Lane::kData, forged_write->second, 5s, std::move(done));
+  });
+  executor.RunFor(3min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(SumDataBytes(id), byte_count), "SumDataBytes");
+}
+
+INSTANTIATE_TEST_SUITE_P(GenerationIncrements, ForgedWriteTest, testing::Values(0, 1000));
+
 class FullReplacementTest : public MoveTest {
  protected:
   FullReplacementTest() { disk_sizes = {64 * kMiB, 64 * kMiB, 256 * kMiB, 256 * kMiB}; }
