@@ -261,6 +261,13 @@ class LostGroupTest : public MigratedFileFixture {
     }
   }
 
+  // Placement is random, and may give several units the group of the last one.
+  uint64_t FindUnitOutsideLastGroup() const {
+    uint64_t offset = 2 * kMiB;
+    while (groups_.at(offset) == groups_.at(6 * kMiB)) offset += kMiB;
+    return offset;
+  }
+
   void AcceptLoss() {
     RunFor(5s);
     const ClusterMap map = cluster_->GetStatus().value().map;
@@ -615,10 +622,11 @@ TEST_F(LostGroupRestoreTest, AttachmentRecordsTheLossOfTheMembersInTheBackup) {
 
 TEST_F(LostGroupRestoreTest, OldCopyDoesNotHideABaseFromAfterTheBackup) {
   BackUp();
-  LoseGroupExceptForOldCopy([&] { MigrateNewVersion(); }, 2 * kMiB);
+  const uint64_t offset = FindUnitOutsideLastGroup();
+  LoseGroupExceptForOldCopy([&] { MigrateNewVersion(); }, offset);
   Restore();
   const File reader = Open(AddUser(), /*is_writable=*/false);
-  EXPECT_ERROR(Read(reader, 2 * kMiB, 4), ErrorCode::kCorrupt);
+  EXPECT_ERROR(Read(reader, offset, 4), ErrorCode::kCorrupt);
   EXPECT_EQ(Read(reader, 6 * kMiB, 4).value(), data_.substr(6 * kMiB, 4));
 }
 
@@ -739,8 +747,9 @@ TEST_F(LostGroupExpiryTest, SurvivingOverwriteOutlastsTheExpiryOfEvictionRecords
   data_ = MakeData(data_.size(), 2);
   PutFile(data_);
   // The record of the group with the base's last unit never expires.
-  const GroupId lost_group = groups_.at(2 * kMiB);
-  LoseGroupExceptForOldCopy([] {}, 2 * kMiB);
+  const uint64_t offset = FindUnitOutsideLastGroup();
+  const GroupId lost_group = groups_.at(offset);
+  LoseGroupExceptForOldCopy([] {}, offset);
   ExpectContents(Open(AddUser(), /*is_writable=*/false), data_);
   RunFor(3 * kExpiryInterval);
   ASSERT_NE(cluster_->GetStatus().value().map.groups[lost_group.value].expiry_version, 0);
