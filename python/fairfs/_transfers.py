@@ -6,12 +6,13 @@ the destination after `..`.
 import errno
 import os
 import posixpath
+from pathlib import PurePosixPath
 from typing import Any
 
 from fsspec import AbstractFileSystem
 from fsspec.implementations import local
 
-from fairfs._patterns import expand_patterns, has_trailing_slash
+from fairfs._patterns import expand_patterns, has_trailing_slash, list_paths
 
 # Without a slash, `copy` and `get` of earlier releases merge a directory into an existing one. They also keep
 # the paths of a list below their common parent, and give a pattern's only file the destination's name.
@@ -61,7 +62,13 @@ def _choose_top_names(
     if len(top_paths) == 1 and not (HAS_CURRENT_RULES or is_into_directory or filesystem.isdir(top_paths[0])):
         return {top_paths[0]: "."}
     # `relpath` normalizes its arguments, and would lead out of the destination if `root` had not been.
-    root = posixpath.commonpath([posixpath.dirname(posixpath.normpath(path)) for path in top_paths])
+    parents = [posixpath.dirname(posixpath.normpath(path)) for path in top_paths]
+    if is_single_path(source) and posixpath.basename(filesystem._strip_protocol(source)) == "**":
+        # This also matches the directory whose contents it stands for.
+        directory = posixpath.dirname(filesystem._strip_protocol(source))
+        if directory in top_paths:
+            parents = [posixpath.normpath(directory)]
+    root = posixpath.commonpath(parents)
     return {path: posixpath.relpath(path, root) for path in top_paths}
 
 
@@ -78,6 +85,10 @@ def plan_transfer(
 
     `nests_directory` says whether an existing `destination` without a slash receives a directory by name.
     """
+    for filesystem, paths in (source_filesystem, source), (destination_filesystem, destination):
+        for path in filter(has_trailing_slash, list_paths(paths)):
+            if filesystem.isfile(path):
+                raise NotADirectoryError(errno.ENOTDIR, os.strerror(errno.ENOTDIR), os.fspath(path))
     has_slash = has_trailing_slash(destination)
     is_into_directory = has_slash or destination_filesystem.isdir(destination)
     nests_directory = has_slash or (is_into_directory and nests_directory)
@@ -90,7 +101,7 @@ def plan_transfer(
             name = posixpath.normpath(posixpath.join(top_name, posixpath.relpath(path, top_path)))
             copy = top_copy if name == "." else posixpath.join(top_copy, name)
             other_path = sources.setdefault(copy, path)
-            if posixpath.normpath(other_path) != posixpath.normpath(path):
+            if PurePosixPath(other_path) != PurePosixPath(path):
                 raise OSError(errno.EINVAL, f"both would be copied to {copy}", other_path, None, path)
     if recursive and not sources:
         raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), source)

@@ -284,6 +284,7 @@ class FairfsFileSystem(AbstractFileSystem):
         pairs = self._plan_copy(path1, self, path2, recursive, max_depth)
         if pairs is None:
             return super().copy(path1, path2, recursive, *arguments, **options)
+        self._check_sources_are_kept(pairs)
         if on_error is None and recursive and is_single_path(path1):
             on_error = "ignore"
         ignored_errors = (FileNotFoundError,) if on_error == "ignore" else ()
@@ -293,6 +294,27 @@ class FairfsFileSystem(AbstractFileSystem):
                 self.cp_file(source, destination, **file_options)
 
         _transfer_pairs(copy_file, pairs, options)
+
+    def _check_sources_are_kept(self, pairs: list[tuple[str, str]]) -> None:
+        """Raise an error if a copy would replace a file that another pair reads."""
+        if len(pairs) < 2:
+            return
+
+        def find_file_inodes(paths: Any) -> list[int | None]:
+            def find_inode(path: str) -> int | None:
+                attributes = None
+                with _suppress_path_errors():
+                    attributes = self.client.stat(self._strip_protocol(path))
+                return attributes.inode if attributes and stat.S_ISREG(attributes.mode) else None
+
+            return map_concurrently(find_inode, paths, _MAX_CONCURRENT_FILE_COUNT)
+
+        sources, destinations = zip(*pairs)
+        replaced_paths = dict(zip(find_file_inodes(destinations), destinations))
+        replaced_paths.pop(None, None)
+        for inode in find_file_inodes(sources) if replaced_paths else []:
+            if inode in replaced_paths:
+                raise shutil.SameFileError(errno.EINVAL, "the destination is a source", replaced_paths[inode])
 
     def get(
         self, rpath: Any, lpath: Any, recursive: bool = False, callback: Any = None, **options: Any
@@ -322,6 +344,8 @@ class FairfsFileSystem(AbstractFileSystem):
     def get_file(self, rpath: str, lpath: Any, *arguments: Any, **options: Any) -> None:
         if isinstance(lpath, (str, bytes, os.PathLike)):
             self._check_distinct_files(lpath, rpath)
+            if not os.path.isdir(parent := os.path.dirname(os.path.abspath(lpath))) and self.exists(rpath):
+                os.makedirs(parent, exist_ok=True)  # fsspec 2022.11 does not.
         super().get_file(rpath, lpath, *arguments, **options)
 
     def put_file(self, lpath: Any, rpath: str, *arguments: Any, **options: Any) -> None:

@@ -189,3 +189,33 @@ def test_listed_files_with_one_name_are_both_copied_or_refused(runs):
         assert error.errno == errno.EINVAL and not remote.exists(f"{root}-saved")
     else:
         assert sorted(list_files(remote, f"{root}-saved").values()) == [b"a", b"b"]
+
+
+@pytest.mark.parametrize("recursive", [False, True])
+def test_double_star_stands_for_the_contents(runs, tmp_path, recursive):
+    remote, root = runs
+    remote.pipe({f"{root}-new/field": b"field", f"{root}-new/output/log": b"log"})
+    remote.copy(f"{root}-new/**", f"{root}-saved/", recursive)
+    remote.get(f"{root}-new/**", f"{tmp_path}/saved/", recursive)
+    expected = {"field": b"field", "output/log": b"log"}
+    assert list_files(remote, f"{root}-saved") == expected
+    assert list_files(LocalFileSystem(), f"{tmp_path}/saved") == expected
+
+
+@pytest.mark.parametrize("suffix", ["/", "/*"])
+def test_copy_onto_one_of_its_sources_is_refused(runs, suffix):
+    remote, root = runs
+    remote.pipe({f"{root}-new/field": b"new", f"{root}-new/old/field": b"old"})
+    with pytest.raises(shutil.SameFileError):
+        remote.copy(f"{root}-new{suffix}", f"{root}-new/old/", recursive=True)
+    assert list_files(remote, f"{root}-new") == {"field": b"new", "old/field": b"old"}
+
+
+def test_transfer_between_two_files_with_slashes_is_refused(runs, tmp_path):
+    remote, root = runs
+    (tmp_path / "notes").write_text("notes")
+    with pytest.raises(NotADirectoryError):
+        remote.get(f"{root}/run3/", f"{tmp_path}/notes/")
+    with pytest.raises(NotADirectoryError):
+        remote.copy(f"{root}/run3/", f"{root}/new/")
+    assert (tmp_path / "notes").read_text() == "notes" and not remote.exists(f"{root}/new")
