@@ -11,5 +11,7 @@
   2. A client probes a slow leader, and repeats a request only after silence, or after 6 s. The refusal is `kDeadlineExceeded`.
   3. The shares take linear time and are kept for 0.5 s. The servers' four kinds of query pass the fair queue as one job.
 - **Wrong guess.** The stalls coincided with the large replies, so the first two fixes were expected to end them. Writes still took 38 s. Only a profile showed the third cause, whose messages are small.
+- **A regression, HANG721,** found by a model tester: a request sent about a second after the leader fell silent waited 6 s. By then the probes went to the new leader, and succeeded.
+  An attempt now falls back to 1.5 s once the client has left its server. `RequestDuringTheProbeOfASilentServerIsRepeatedPromptly` and two scripts show it.
 - **Tests.** `LeaderLoadTest` and `ChangedMapTest`; [the measurements](../full-size.md#with-the-leader-relieved).
 - **Cost.** A request or reply that is lost while the leader answers others is repeated after 6 s, not 1.5 s. A large update takes two more round trips. Migration's view of a segment's shares can be 0.5 s old.

@@ -28,6 +28,25 @@ TEST_F(LeaderLoadTest, RequestToASilentLeaderIsRepeatedPromptly) {
   EXPECT_LT(executor.GetTime() - start_time, 1700ms);
 }
 
+TEST_F(LeaderLoadTest, RequestDuringTheProbeOfASilentServerIsRepeatedPromptly) {
+  // Both addresses lead to the leader, until the first one falls silent.
+  const std::unique_ptr<Transport> proxy = network.CreateTransport(executor, "proxy");
+  ASSERT_OK(proxy->Listen("proxy:1", [&](const Peer&, Message request, Callback<Message> done) {
+    proxy->Call(kMetadataAddress, Lane::kControl, std::move(request), 10s, std::move(done));
+  }));
+  MetadataClient client(executor, first.transport, {"proxy:1", kMetadataAddress}, 30s);
+  const auto send_stat = [&](auto done) {
+    client.Call(StatRequest{}, client.MakeDeadline({}), std::move(done));
+  };
+  ASSERT_OK(Wait<StatRequest::Reply>(send_stat));
+  isolated_hosts.insert("proxy");
+  send_stat([](const auto&) {});
+  executor.RunFor(1s);
+  const TimePoint start_time = executor.GetTime();
+  EXPECT_OK(Wait<StatRequest::Reply>(send_stat));
+  EXPECT_LT(executor.GetTime() - start_time, 1700ms);
+}
+
 TEST_F(LeaderLoadTest, ClientRequestOvertakesTheServersBacklogOfQueries) {
   constexpr size_t kQueryCount = 2000;
   ASSERT_OK(Call(first, StatRequest{}));

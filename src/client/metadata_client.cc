@@ -49,6 +49,7 @@ void MetadataClient::SendAttempt(uint64_t call_id) {
         [this, call_id, error = std::move(prepared.error())] { HandleFailure(call_id, error); });
   call.is_in_flight = true;
   call.send_time = now;
+  call.route = leader_.GetRoute();
   // A short timeout withdraws an attempt that has no connection yet, so it is known to have had no effect.
   call.has_long_timeout = is_leader_answering_;
   call.Send(*this, call_id, call.has_long_timeout ? kLateReplyTimeout : kSilenceTimeout);
@@ -117,6 +118,10 @@ void MetadataClient::CheckDeadlines() {
   std::vector<uint64_t> expired_ids;
   for (const auto& [call_id, call] : calls_) {
     if (call->HasExpired(now)) expired_ids.push_back(call_id);
+    // Probes and other replies say nothing about a server that this client has left.
+    if (call->is_in_flight && call->has_long_timeout && call->route != leader_.GetRoute() &&
+        now - call->send_time >= kSilenceTimeout - kDeadlineCheckInterval)
+      HandleFailure(call_id, {ErrorCode::kOutcomeUnknown, "the metadata server did not answer"});
     if (call->is_in_flight && !is_probing_ &&
         now - std::max({call->send_time, reply_time_, probe_time_}) >=
             kSilenceTimeout - kProbeTimeout - kDeadlineCheckInterval) {

@@ -105,8 +105,9 @@ class MetadataClient {
     uint64_t sequence = 0;            // Zero unless the request is a mutation.
     UserLocks* user_locks = nullptr;  // Null unless the request relies on them.
     uint64_t lock_loss_count = 0;
-    TimePoint start_time;  // Of the first attempt that may have taken effect.
-    TimePoint send_time;   // Of the last attempt.
+    TimePoint start_time;       // Of the first attempt that may have taken effect.
+    TimePoint send_time;        // Of the last attempt.
+    LeaderClient::Route route;  // Of the last attempt.
     bool is_idempotent = false;
     bool has_long_timeout = false;  // The last attempt lasts for as long as the leader answers probes.
     uint32_t failure_count = 0;

@@ -35,6 +35,10 @@ class LeaderClient {
                 });
   }
 
+  // Identifies the server that the next call goes to, and whether that one relays it.
+  using Route = std::pair<size_t, bool>;
+  Route GetRoute() const { return {relay_index_.value_or(leader_index_), relay_index_.has_value()}; }
+
   // Includes those that it has learned.
   const std::vector<Address>& addresses() const { return addresses_; }
   void AddAddresses(const std::vector<Address>& addresses);
