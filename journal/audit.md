@@ -360,7 +360,7 @@ returned the right bytes, but stalled for 5.3 and 8.1 s in a healthy cluster. Bo
 | Id | Finding | Found by | State |
 | --- | --- | --- | --- |
 | [LOSS400](bugs/loss400-base-stays-reopened.md) | **Migrated data gave `EIO` for good after two losses**, because a write that a truncation had removed left its base reopened, also after another `migrate` | Seed 21, then a script | Fixed for the command; open for automatic migration |
-| [OTHER401](bugs/other401-short-first-segment-stays-on-flash.md) | A short first segment of a large file did not migrate by itself if it was written after the rest had. It stayed on two flash drives | Reading `backlog.cc`, then a script | Fixed for a rewrite; open for a first write |
+| [OTHER401](bugs/other401-short-first-segment-stays-on-flash.md) | A short first segment of a large file did not migrate by itself if it was written after the rest had. It stayed on two flash drives | Reading `backlog.cc`, then a script | Fixed |
 | [WRONG402](bugs/wrong402-find-omits-file-without-any-chunk.md) | After the accepted loss of all three copies of a small migrated file, reads gave `EIO`, but `find --damaged` omitted it | Seed 101, then a script | Fixed; `status` and `fsck` still report nothing |
 | [OTHER403](bugs/other403-fsck-reports-damaged-orphan-chunk.md) | `fsck` failed for a damaged chunk of a deleted base that had not been collected yet | A script. Seed 71 gave the same message, but its base's state was not recorded | Fixed |
 

@@ -25,7 +25,7 @@ a second pass and a table of such files. [Retirement](retirement.md) needs neith
 ## The worker
 
 It runs on the storage server's main thread, with three threads for copies, checksums and parity. A *batch* is 16 MiB of each chunk of a set. It is read in file order, encoded, and then
-sent all at once, so each disk gets a long run. A worker holds at most 768 MiB, and one job 512 MiB of that.
+sent all at once, so each disk gets a long run. A worker holds at most 768 MiB, and one job 512 MiB of that. Batches are shorter if [jobs share it](bugs/share603-share605-migration-by-job.md).
 
 It reads with the claim's layout and never fetches another, and opens no handle, which would keep a deleted file alive and update its access time.
 Each reply's checksum is recomputed in the task that has verified it, and compared again after the chunk's checksums exist. Data from an old base is covered in the same way, and

@@ -3,6 +3,8 @@
 #include "admin/consensus_health.h"
 #include "admin/releases.h"
 
+#include "scheduler/successor_job.h"
+
 namespace fairfs {
 namespace {
 
@@ -48,9 +50,14 @@ JobSample Sampler::TakeJobSample() {
   sample_time_ = time;
   // A new leader knows a job that only does I/O from the job table alone.
   if (!counters_.IdentifyJobs(interval) && status) {
-    for (const JobInfo& job :
-         client_.CallLeader(ListJobsRequest{}, kLeaderTimeout).value_or(ListJobsReply()).jobs)
+    const ListJobsReply table =
+        client_.CallLeader(ListJobsRequest{}, kLeaderTimeout).value_or(ListJobsReply());
+    for (const JobInfo& job : table.jobs) {
       counters_.AddJobName(job.settings.name);
+      if (!job.settings.account.empty()) counters_.AddJobName(MakeSuccessorName(job.settings.account));
+    }
+    for (const AccountSettings& account : table.accounts)
+      counters_.AddJobName(MakeSuccessorName(account.name));
     counters_.IdentifyJobs(interval);
   }
   return {DescribeCluster(status, shards), std::move(interval)};

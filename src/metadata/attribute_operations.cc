@@ -318,8 +318,17 @@ Result<EmptyReply> Execute(Operation& operation, const SetLayoutPolicyRequest& r
   inode->policy = request.policy;
   FAIRFS_RETURN_IF_ERROR(
       ParsePoolChoice(operation.cluster.map(), request.write_pool, inode->pools.write_pool));
-  FAIRFS_RETURN_IF_ERROR(
-      ParsePoolChoice(operation.cluster.map(), request.capacity_pool, inode->pools.capacity_pool));
+  const ClusterMap& map = operation.cluster.map();
+  std::optional<PoolId>& pool = inode->pools.capacity_pool;
+  const std::optional<PoolId> old_pool = pool;
+  FAIRFS_RETURN_IF_ERROR(ParsePoolChoice(map, request.capacity_pool, pool));
+  // Chunks count in no job's part of a flash drive, and never spill.
+  if (pool && pool != old_pool && IsFlashPool(map, *pool) && !IsFlashPool(map, GetCapacityPool(map)) &&
+      !operation.peer.is_server) {
+    return MakeError(ErrorCode::kNotPermitted,
+                     "uid {} needs the cluster key to keep migrated data in flash pool '{}'",
+                     operation.peer.uid, GetPoolName(map, *pool));
+  }
   inode->attributes.change_time = operation.transaction.time();
   StoreInode(operation.transaction, *inode);
   return EmptyReply();

@@ -21,8 +21,10 @@ bool CanBeRewritten(const BaseRecord& base) { return GetBaseDataEnd(base) != 0; 
 
 void LogRewrite(Transaction& transaction, FileId file, uint32_t index) {
   std::string key = MakeKey(Table::kRewrite, file);
-  const RewriteRecord record = transaction.Get<RewriteRecord>(key).value_or(RewriteRecord{index});
-  transaction.Put(std::move(key), RewriteRecord{std::min(index, record.first_index), record.revision + 1});
+  RewriteRecord record = transaction.Get<RewriteRecord>(key).value_or(RewriteRecord{index});
+  record.first_index = std::min(index, record.first_index);
+  ++record.revision;
+  transaction.Put(std::move(key), record);
 }
 
 void AccountForTruncatedBases(Transaction& transaction, Inode& inode, std::span<const BaseRecord> old_bases,
@@ -36,6 +38,16 @@ void AccountForTruncatedBases(Transaction& transaction, Inode& inode, std::span<
     inode.truncated_base_bytes += new_bytes;
   });
   if (HasHeavilyTruncatedBase(layout)) LogRewrite(transaction, inode.GetId(), layout.index);
+}
+
+void LogUnmigratedHeader(Transaction& transaction, const Inode& inode) {
+  if (!inode.has_bases || inode.attributes.size <= kFirstSegmentSize) return;
+  const std::optional<SegmentLayout> layout = LoadSegment(transaction, inode, 0);
+  if (!layout || !layout->bases.bases.empty()) return;
+  std::string key = MakeKey(Table::kRewrite, inode.GetId());
+  RewriteRecord record = transaction.Get<RewriteRecord>(key).value_or(RewriteRecord{UINT32_MAX});
+  ++record.header_close_count;
+  transaction.Put(std::move(key), record);
 }
 
 bool HasHeavilyTruncatedBase(const SegmentLayout& layout) {

@@ -12,6 +12,10 @@ namespace fairfs {
 void AccountForTruncatedBases(Transaction& transaction, Inode& inode, std::span<const BaseRecord> old_bases,
                               const SegmentLayout& layout);
 
+// A disk takes a short first segment that has never migrated for a small file, and leaves it on flash. Call
+// this when the last writer has closed `inode`, so that BaseRewriter encodes that segment of a migrated file.
+void LogUnmigratedHeader(Transaction& transaction, const Inode& inode);
+
 // True if `layout` has a base that is worth encoding again for its space.
 bool HasHeavilyTruncatedBase(const SegmentLayout& layout);
 

@@ -9,6 +9,7 @@
 #include "metadata/buffer_grants.h"
 #include "metadata/cluster_state.h"
 #include "metadata/dead_bytes.h"
+#include "metadata/job_registry.h"
 #include "metadata/lost_writers.h"
 #include "metadata/operations.h"
 #include "metadata/paths.h"
@@ -283,6 +284,7 @@ void StoreHandle(Operation& operation, const OpenRequest& request, Inode& inode,
     RecordWriterUid(operation, inode, request.reopen_capability && !request.will_prepare_write);
     ++inode.writer_count;
     inode.writer_job = operation.job;
+    inode.successor_job = operation.jobs.ChooseSuccessor(operation.job, operation.context.credentials.uid);
   }
   ++inode.handle_count;
   StoreInode(transaction, inode);

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include "metadata/dead_bytes.h"
+
 namespace fairfs {
 namespace {
 
@@ -206,6 +208,7 @@ void ReleaseHandle(Transaction& transaction, std::string key, const HandleRecord
     inode.appending_clients.clear();
     inode.has_unlocked_append = false;
     if (inode.detached_appends.empty()) inode.ClearAppendFloor();
+    if (handle.is_writable) LogUnmigratedHeader(transaction, inode);
   }
   if (handle.is_buffering) inode.RemoveBufferingHandle();
   if (inode.IsSizeExact()) SetChargedBytes(transaction, inode, inode.attributes.size);

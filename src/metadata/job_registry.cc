@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/batch_jobs.h"
+#include "scheduler/successor_job.h"
 
 namespace fairfs {
 namespace {
@@ -70,6 +71,7 @@ JobRegistry::JobRegistry(SpeculativeState& state) : state_(state), start_time_(s
   Transaction transaction(state_);
   version_ = LoadHeader(transaction).version;
   for (auto& [key, job] : transaction.Scan<JobRecord>(MakePrefixRange(MakeKey(Table::kJob)))) {
+    names_.emplace(MakeJobId(job.settings.name), job.settings.name);
     jobs_.emplace(GetKeyText(key, 0), std::move(job));
   }
   for (auto& [key, account] : transaction.Scan<AccountSettings>(MakePrefixRange(MakeKey(Table::kAccount)))) {
@@ -80,6 +82,15 @@ JobRegistry::JobRegistry(SpeculativeState& state) : state_(state), start_time_(s
 
 void JobRegistry::HandleCommit(const WriteSet& writes) {
   ApplyWrites(writes, Table::kJob, jobs_);
+  ForEachWrite<JobRecord>(writes, Table::kJob,
+                          [&](std::string_view key, const std::optional<JobRecord>& job) {
+                            const JobId id = MakeJobId(GetKeyText(key, 0));
+                            if (job) {
+                              names_.insert_or_assign(id, job->settings.name);
+                            } else {
+                              names_.erase(id);
+                            }
+                          });
   ApplyWrites(writes, Table::kAccount, accounts_);
   ForEachWrite<JobTableHeader>(writes, Table::kJobTableHeader,
                                [&](std::string_view, std::optional<JobTableHeader> header) {
@@ -127,6 +138,18 @@ void JobRegistry::RecordRequest(const std::string& name, TimePoint now) {
   if (request_times_.size() < kMaxRecentJobCount || request_times_.contains(name) || jobs_.contains(name)) {
     request_times_[name] = now;
   }
+}
+
+const JobSettings* JobRegistry::FindSettings(JobId job) const {
+  const auto name = names_.find(job);
+  return name == names_.end() ? nullptr : &jobs_.at(name->second).settings;
+}
+
+JobId JobRegistry::ChooseSuccessor(JobId job, uint32_t uid) const {
+  const JobSettings* settings = FindSettings(job);
+  if (settings == nullptr) return {};
+  return MakeJobId(settings->account.empty() ? fmt::format("user.{}", uid)
+                                             : MakeSuccessorName(settings->account));
 }
 
 const JobTable& JobRegistry::GetTable() {

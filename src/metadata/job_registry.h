@@ -26,6 +26,12 @@ class JobRegistry {
   Result<void> ResolveJob(std::string& name, uint32_t uid, bool is_administrator) const;
   void RecordRequest(const std::string& name, TimePoint now);
 
+  // Returns nullptr unless `job` is registered.
+  const JobSettings* FindSettings(JobId job) const;
+  // Returns the job that is charged for the migration of what `uid` writes as `job`, once `job` is removed.
+  // That is zero unless `job` is registered.
+  JobId ChooseSuccessor(JobId job, uint32_t uid) const;
+
   uint64_t GetVersion() const { return version_; }
   const JobTable& GetTable();
   ListJobsReply ListJobs() const;
@@ -40,6 +46,7 @@ class JobRegistry {
   const TimePoint start_time_;
   uint64_t version_ = 0;
   std::map<std::string, JobRecord> jobs_;
+  std::map<JobId, std::string> names_;  // Of `jobs_`.
   std::map<std::string, AccountSettings> accounts_;
   std::map<std::string, TimePoint> request_times_;
   JobTable table_;  // Rebuilt on demand.

@@ -123,7 +123,7 @@ Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, L
       trimmer_(trimmer),
       auditor_(state_, transport, cluster_, trimmer, reclaimer_,
                [this](FileId file) { ResumeBlockedRequests(file); }),
-      migrations_(state_, transport, cluster_),
+      migrations_(state_, transport, cluster_, jobs_),
       expirer_(state_, transport, cluster_, options.expiry_interval),
       truncation_replayer_(state_, transport, cluster_),
       lost_writers_(state_, transport, cluster_, trimmer, leases_.fences()),
@@ -299,7 +299,8 @@ void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request, TimePoint no
                       shared_handles_,
                       options_.sign_capability,
                       request->credentials,
-                      request->path_checkpoints};
+                      request->path_checkpoints,
+                      jobs_};
   operation.clock_offset = report_clock_.GetOffset();
   operation.may_wait = now - request->arrival_time < kMaxBlockedTime;
   leases_.BeginRequest(route.scope, request->context.id);

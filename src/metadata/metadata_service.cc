@@ -183,6 +183,10 @@ void MetadataService::RegisterHandlers() {
   RegisterQueuedHandler<ListBasesRequest>(&Leader::ListBases, [](const auto&) { return kMaxBaseQueryCount; });
   RegisterQueuedHandler<GetBaseLivenessRequest>(&Leader::GetBaseLiveness,
                                                 [](const auto& request) { return request.bases.size(); });
+  dispatcher_.Register<GetMigrationLimitsRequest>(
+      [this](const Peer&, const GetMigrationLimitsRequest& request, Callback<MigrationLimits> done) {
+        done(leader_ ? leader_->migrations().DivideLimits(request) : MakeNotLeaderError());
+      });
   dispatcher_.Register<GetReplicaStatusRequest>([this](const Peer&, const GetReplicaStatusRequest&,
                                                        Callback<ReplicaStatus> done) { done(GetStatus()); });
   dispatcher_.Register<WitnessLogRequest>(

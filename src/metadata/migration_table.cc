@@ -7,16 +7,12 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kBacklogReportLifetime = 5 * kBacklogReportInterval;
+constexpr Duration kWorkerLifetime = 2 * kLimitRefreshInterval;
 constexpr size_t kMaxFailureLength = 512;
 
 bool IsEvicting(Transaction& transaction, SegmentId segment) {
   return std::ranges::count(LoadAttempts(transaction, segment), AttemptState::kEvicting,
                             &AttemptRecord::state) != 0;
-}
-
-JobId GetWriterJob(const Inode& inode) {
-  return inode.writer_job != JobId{} ? inode.writer_job
-                                     : MakeJobId(fmt::format("user.{}", inode.attributes.uid));
 }
 
 // Spares the workers the attempts that BeginAttemptRequest would refuse. It takes the segment for dense.
@@ -35,21 +31,35 @@ bool WouldCrowdPool(const ClusterState& cluster, const ObjectId& object, const C
 
 }  // namespace
 
-MigrationTable::MigrationTable(SpeculativeState& state, Transport& transport, const ClusterState& cluster)
+MigrationTable::MigrationTable(SpeculativeState& state, Transport& transport, const ClusterState& cluster,
+                               const JobRegistry& jobs)
     : state_(state),
       executor_(state.executor()),
       cluster_(cluster),
+      jobs_(jobs),
       attempts_(state, transport, cluster),
-      rewriter_(state, transport, cluster) {
+      rewriter_(state, transport, cluster, [this](const Inode& inode) { return GetChargedJob(inode); }) {
   lifetime_.SchedulePeriodically(executor_, kClaimTimeout, [this] {
     std::erase_if(claims_,
                   [&](const auto& entry) { return entry.second.expiry_time <= executor_.GetTime(); });
+    std::erase_if(worker_times_, [&](const auto& entry) {
+      return std::ranges::all_of(entry.second, [&](const auto& worker) {
+        return executor_.GetTime() - worker.second > kWorkerLifetime;
+      });
+    });
   });
 }
 
 void MigrationTable::HandleCommit(const WriteSet& writes) {
   attempts_.HandleCommit(writes);
   rewriter_.HandleCommit(writes);
+}
+
+JobId MigrationTable::GetChargedJob(const Inode& inode) const {
+  if (inode.writer_job == JobId{}) return MakeJobId(fmt::format("user.{}", inode.attributes.uid));
+  // The disks would give a removed job the weight 1, outside its account.
+  const bool is_removed = inode.successor_job != JobId{} && jobs_.FindSettings(inode.writer_job) == nullptr;
+  return is_removed ? inode.successor_job : inode.writer_job;
 }
 
 bool MigrationTable::IsClaimed(SegmentId segment) const {
@@ -89,7 +99,7 @@ Result<ClaimedSegment> MigrationTable::Execute(Operation& operation, const Claim
       .layout = std::move(*layout),
       .generation = inode->generation,
       .segment_size = inode->segment_size,
-      .job = GetWriterJob(*inode),
+      .job = GetChargedJob(*inode),
       .code_table = *code_table,
       .exact_size = inode->IsSizeExact() ? std::optional(inode->attributes.size) : std::nullopt};
 }
@@ -122,7 +132,7 @@ ObjectState MigrationTable::DescribeObject(Transaction& transaction, const Objec
                     .has_writer = inode->writer_count != 0,
                     .file_size = std::max({inode->attributes.size, inode->charged_bytes, range.begin + 1}),
                     .change_age = std::max<Duration>(transaction.time() - inode->attributes.change_time, 0s),
-                    .job = GetWriterJob(*inode),
+                    .job = GetChargedJob(*inode),
                     .segment_length = range.end - range.begin};
   if (!state.has_writer) return state;
   state.share_bytes = segment_shares_.GetShareBytes(transaction, *inode, object, executor_.GetTime());
@@ -144,6 +154,25 @@ Result<DescribeObjectsReply> MigrationTable::DescribeObjects(const DescribeObjec
   DescribeObjectsReply reply;
   for (const ObjectId& object : request.objects) reply.objects.push_back(DescribeObject(transaction, object));
   return reply;
+}
+
+Result<MigrationLimits> MigrationTable::DivideLimits(const GetMigrationLimitsRequest& request) {
+  if (request.jobs.size() > kMaxMigratingJobCount) {
+    return MakeError(ErrorCode::kLimitExceeded, "job count {} exceeds {}", request.jobs.size(),
+                     kMaxMigratingJobCount);
+  }
+  const TimePoint now = executor_.GetTime();
+  MigrationLimits limits;
+  for (const JobId job : request.jobs) {
+    uint64_t& bytes_per_s = limits.bytes_per_s.emplace_back();
+    const JobSettings* settings = jobs_.FindSettings(job);
+    if (settings == nullptr || settings->limit_bytes_per_s == 0) continue;
+    std::map<ServerId, TimePoint>& workers = worker_times_[job];
+    workers[request.server] = now;
+    std::erase_if(workers, [&](const auto& worker) { return now - worker.second > kWorkerLifetime; });
+    bytes_per_s = DivideRoundingUp(settings->limit_bytes_per_s, workers.size());
+  }
+  return limits;
 }
 
 MigrationStatus MigrationTable::GetStatus() const {

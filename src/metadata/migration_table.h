@@ -3,6 +3,7 @@
 
 #include "metadata/attempt_driver.h"
 #include "metadata/base_rewriter.h"
+#include "metadata/job_registry.h"
 #include "metadata/operation.h"
 #include "metadata/segment_share_cache.h"
 #include "protocol/backlog_messages.h"
@@ -11,7 +12,8 @@ namespace fairfs {
 
 class MigrationTable {
  public:
-  MigrationTable(SpeculativeState& state, Transport& transport, const ClusterState& cluster);
+  MigrationTable(SpeculativeState& state, Transport& transport, const ClusterState& cluster,
+                 const JobRegistry& jobs);
 
   // These may change the claims, which is harmless if they are executed again.
   Result<ClaimedSegment> Execute(Operation& operation, const ClaimSegmentRequest& request);
@@ -19,6 +21,7 @@ class MigrationTable {
   Result<EmptyReply> Execute(Operation& operation, const ReleaseClaimRequest& request);
 
   Result<DescribeObjectsReply> DescribeObjects(const DescribeObjectsRequest& request);
+  Result<MigrationLimits> DivideLimits(const GetMigrationLimitsRequest& request);
   MigrationStatus GetStatus() const;
   std::vector<MigrationFailure> ListFailures() const;
 
@@ -36,6 +39,7 @@ class MigrationTable {
     std::string failure;
   };
 
+  JobId GetChargedJob(const Inode& inode) const;
   bool IsClaimed(SegmentId segment) const;
   ObjectState DescribeObject(Transaction& transaction, const ObjectId& object);
   // Returns false if another worker has the segment.
@@ -44,11 +48,14 @@ class MigrationTable {
   SpeculativeState& state_;
   Executor& executor_;
   const ClusterState& cluster_;
+  const JobRegistry& jobs_;
   AttemptDriver attempts_;
   BaseRewriter rewriter_;
   std::map<SegmentId, Claim> claims_;
   std::map<ServerId, BacklogReport> backlog_reports_;
   SegmentShareCache segment_shares_;
+  // For each job with a limit, when each server last said that it migrates for it.
+  std::map<JobId, std::map<ServerId, TimePoint>> worker_times_;
   Lifetime lifetime_;
 };
 

@@ -188,6 +188,19 @@ TEST_F(NamespaceTest, EntriesInheritGroupAndLayoutPolicy) {
   EXPECT_EQ(layout.targets.size(), 1);
 }
 
+TEST(PoolPolicyTest, OnlyAnAdministratorKeepsMigratedDataOnFlashBesideHardDisks) {
+  TestCluster cluster(1, /*seed=*/1, {.server_count = 2, .flash_per_server = 1});
+  TestClient root(cluster);
+  TestClient alice(cluster, 1001, /*has_cluster_key=*/false);
+  ASSERT_OK(root.MakeDirectory("d", 0777));
+  ASSERT_OK(root.Call(SetAttributesRequest{.path = {.path = "d"}, .uid = 1001}));
+  const SetLayoutPolicyRequest request{.path = {.path = "d"}, .capacity_pool = "flash"};
+  EXPECT_ERROR(alice.Call(request), ErrorCode::kNotPermitted);
+  ASSERT_OK(root.Call(request));
+  EXPECT_OK(alice.Call(request));
+  EXPECT_OK(alice.Call(SetLayoutPolicyRequest{.path = {.path = "d"}, .capacity_pool = "capacity"}));
+}
+
 TEST_F(NamespaceTest, StoresUserAttributes) {
   ASSERT_OK(root.MakeFile("f"));
   const PathReference path{.path = "f"};

@@ -10,6 +10,7 @@
 namespace fairfs {
 
 class ClusterState;
+class JobRegistry;
 class RestoreAuditor;
 class SegmentMover;
 class SharedHandleTable;
@@ -28,6 +29,7 @@ struct Operation {
   const CapabilitySigner& sign_capability;
   const CallerCredentials& caller;
   std::vector<PathCheckpoint>& path_checkpoints;  // They last for all executions of the request.
+  const JobRegistry& jobs;
   Duration clock_offset{};  // Added to a wall time, it gives the time on the ReportClock.
 
   // Set with a failure: the request is executed again once this file's truncation or move is complete.

@@ -130,6 +130,8 @@ struct RewriteRecord {
 
   uint32_t first_index = 0;  // The segments below it have none.
   uint64_t revision = 0;     // Rises with each truncation or reopening that logs it.
+  // Unless it is zero, segment 0 may have data that no scan reports. Each close that finds this raises it.
+  uint64_t header_close_count = 0;
 };
 
 struct Inode {
@@ -193,6 +195,7 @@ struct Inode {
   bool has_shared_handle = false;     // It counts in `handle_count`. See SharedHandleTable.
   uint64_t truncated_base_bytes = 0;  // Its bases store them past their ends, so its quotas count them too.
   bool has_truncation_history = false;
+  JobId successor_job;  // Replaces `writer_job` once that is removed. Zero if it was not registered.
 
   // A restore may have lost its bases.
   bool MayHaveEvictions() const { return has_bases || !lost_generations.empty(); }

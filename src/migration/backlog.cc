@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <bit>
 #include <set>
 
 #include "common/backoff.h"
@@ -17,7 +18,13 @@ constexpr Duration kRequestTimeout = 2s;
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kFlashPollInterval = 200ms;
 constexpr Duration kScanPause = 5s;
-constexpr size_t kMaxCandidateCount = 8192;  // For each disk. The scan fills at most half.
+// For each disk. EvictCandidates keeps room for new objects.
+constexpr size_t kMaxCandidateCount = 8192;
+constexpr size_t kEvictionCandidateCount = 6144;
+constexpr size_t kRetainedCandidateCount = 5632;
+// With this many candidates the scan slows down, because the leader must describe each object that it finds.
+constexpr size_t kSlowScanCandidateCount = 4096;
+constexpr int kPollsPerSlowScanPage = 10;
 // Only the leader knows when a file is closed. A candidate that has been idle for long is asked about rarely.
 constexpr Duration kMinDescriptionInterval = 1s;
 constexpr Duration kMaxDescriptionInterval = 30s;
@@ -26,12 +33,11 @@ constexpr Duration kMaxRetryDelay = 10min;
 // A restart of one server fails fewer attempts.
 constexpr uint32_t kMinReportedErrorCount = 4;
 
-// Limits on the running migrations. A job with a small share of the disks must not occupy them all.
+// Limits on the running migrations of one job, within its share of the slots.
 constexpr uint64_t kMinLargeLength = 16 * kMiB;
 constexpr size_t kMaxLargeCountPerJob = 2;
 constexpr Duration kBusyWorkerDelay = 4 * kStepInterval;
 constexpr size_t kMaxCountPerJob = 16;
-constexpr size_t kMaxCount = 64;
 constexpr size_t kMinFreeingSegmentCount = 2;  // See ObjectActivity::is_space_being_freed.
 
 bool IsLarge(const ObjectState& state) {
@@ -39,6 +45,26 @@ bool IsLarge(const ObjectState& state) {
 }
 
 SegmentId GetSegment(const ObjectId& object) { return {object.file, object.segment}; }
+
+using DueObject = std::tuple<TimePoint, DiskId, ObjectId>;
+
+// Divides one request equally among the jobs. The oldest data goes first, because that frees whole zones.
+std::vector<DueObject> SelectObjects(std::map<JobId, std::vector<DueObject>> jobs) {
+  std::vector<std::vector<DueObject>> lists;
+  lists.reserve(jobs.size());
+  for (auto& [job, objects] : jobs) lists.push_back(std::move(objects));
+  std::ranges::stable_sort(lists, {}, [](const auto& objects) { return objects.size(); });
+  std::vector<DueObject> selected;
+  size_t remaining_job_count = lists.size();
+  for (std::vector<DueObject>& objects : lists) {
+    const size_t quota = DivideRoundingUp(kMaxInspectedObjectCount - selected.size(), remaining_job_count--);
+    const auto last = objects.begin() + static_cast<ptrdiff_t>(std::min(objects.size(), quota));
+    std::ranges::partial_sort(objects, last);
+    selected.insert(selected.end(), objects.begin(), last);
+  }
+  std::ranges::sort(selected);
+  return selected;
+}
 
 }  // namespace
 
@@ -79,18 +105,24 @@ void Backlog::PollDisk(const DiskInfo& info, Disk& disk) {
   std::ranges::nth_element(watched, last);
   InspectDiskRequest request{info.id};
   for (auto entry = watched.begin(); entry != last; ++entry) request.objects.push_back(entry->second);
-  if (now >= disk.scan_start_time && disk.candidates.size() < kMaxCandidateCount / 2)
+  const Duration poll_interval = IsFlashPool(context_.map(), info.pool) ? kFlashPollInterval : kPollInterval;
+  const bool is_scan_slow = disk.candidates.size() >= kSlowScanCandidateCount;
+  if (now >= disk.scan_start_time && (!is_scan_slow || now >= disk.slow_scan_time)) {
     request.first_object = disk.next_object;
+    disk.slow_scan_time = now + kPollsPerSlowScanPage * poll_interval;
+  }
   // The leader need not hear of each small file that stays on flash.
   request.omits_small_files =
       IsFlashPool(context_.map(), info.pool) && disk.pressure != Pressure::kShortFlash;
   disk.next_poll_time = TimePoint::max();
-  auto handle_reply = [this, &disk, request, now, pool = info.pool](const Result<InspectDiskReply>& reply) {
-    disk.next_poll_time = now + (IsFlashPool(context_.map(), pool) ? kFlashPollInterval : kPollInterval);
+  auto handle_reply = [this, &disk, request, now, poll_interval,
+                       pool = info.pool](const Result<InspectDiskReply>& reply) {
+    disk.next_poll_time = now + poll_interval;
     if (!reply) return;
     disk.pressure = ClassifyPressure(IsFlashPool(context_.map(), pool), reply->used_fraction);
     if (disk.pressure >= Pressure::kFillingFlash) disk.next_poll_time = now;
     disk.is_space_being_freed = CountMigratingSegments(disk) >= kMinFreeingSegmentCount;
+    EvictCandidates(disk);
     std::set<ObjectId> stored_objects;
     for (const ObjectSummary& summary : reply->objects) {
       stored_objects.insert(summary.object);
@@ -116,6 +148,28 @@ size_t Backlog::CountMigratingSegments(const Disk& disk) const {
     }
   }
   return segments.size();
+}
+
+void Backlog::EvictCandidates(Disk& disk) {
+  if (disk.candidates.size() <= kEvictionCandidateCount) return;
+  // The last entry of a job goes first: it is not due, has the least data, and has waited the shortest time.
+  std::map<JobId, std::vector<std::tuple<bool, int, TimePoint, ObjectId>>> jobs;
+  for (const auto& [object, candidate] : disk.candidates) {
+    if (!candidate.state || running_segments_.contains(GetSegment(object))) continue;
+    jobs[candidate.state->job].emplace_back(!FindDueThoroughness(disk, candidate),
+                                            std::countl_zero(candidate.activity.data_bytes),
+                                            candidate.write_time, object);
+  }
+  std::set<std::pair<size_t, JobId>> counts;
+  for (auto& [job, entries] : jobs) {
+    std::ranges::sort(entries);
+    counts.emplace(entries.size(), job);
+  }
+  while (disk.candidates.size() > kRetainedCandidateCount && !counts.empty()) {
+    const auto [count, job] = counts.extract(std::prev(counts.end())).value();
+    disk.candidates.erase(std::get<ObjectId>(jobs.at(job)[count - 1]));
+    if (count > 1) counts.emplace(count - 1, job);
+  }
 }
 
 void Backlog::RecordObject(Disk& disk, const ObjectSummary& summary) {
@@ -158,15 +212,14 @@ void Backlog::DescribeCandidates() {
   if (is_describing_) return;
   const TimePoint now = executor_.GetTime();
   DescribeObjectsRequest request{context_.options().server};
-  // The oldest data goes first, because that frees whole zones.
-  std::vector<std::tuple<TimePoint, DiskId, ObjectId>> due;
+  std::map<JobId, std::vector<DueObject>> due;  // The job is zero until the first description.
   for (const auto& [id, disk] : disks_) {
     for (const auto& [object, candidate] : disk.candidates) {
       if (candidate.state) request.backlog_age = std::max(request.backlog_age, {now - candidate.write_time});
       if (candidate.error_count >= kMinReportedErrorCount && request.failure.empty())
         request.failure = candidate.error_message;
       if (!running_segments_.contains(GetSegment(object)) && IsWorthDescribing(disk, candidate))
-        due.emplace_back(candidate.write_time, id, object);
+        due[candidate.state ? candidate.state->job : JobId()].emplace_back(candidate.write_time, id, object);
     }
   }
   const bool has_backlog = request.backlog_age.has_value();
@@ -174,12 +227,9 @@ void Backlog::DescribeCandidates() {
       (!has_backlog || now - report_time_ < kBacklogReportInterval)) {
     return;
   }
-  const auto last = due.begin() + std::min(std::ssize(due), ptrdiff_t{kMaxInspectedObjectCount});
-  std::ranges::partial_sort(due, last);
   std::vector<std::pair<DiskId, ObjectId>> objects;
-  for (auto entry = due.begin(); entry != last; ++entry)
-    request.objects.push_back(
-        objects.emplace_back(std::get<DiskId>(*entry), std::get<ObjectId>(*entry)).second);
+  for (const auto& [time, id, object] : SelectObjects(std::move(due)))
+    request.objects.push_back(objects.emplace_back(id, object).second);
   is_describing_ = true;
   report_time_ = now;
   has_reported_backlog_ = has_backlog;
@@ -234,10 +284,9 @@ void Backlog::HandleStates(const std::vector<std::pair<DiskId, ObjectId>>& objec
 }
 
 bool Backlog::HasRoomFor(const ObjectState& state) const {
-  if (!context_.options().config.is_automatic || running_segments_.size() >= kMaxCount) return false;
-  const size_t job_count = std::ranges::count_if(
-      running_segments_, [&](const auto& entry) { return entry.second.job == state.job; });
-  return job_count < kMaxCountPerJob &&
+  const JobAllocator& slots = context_.budget().automatic_slots();
+  return context_.options().config.is_automatic && slots.GetHeldCount(state.job) < kMaxCountPerJob &&
+         slots.CanAcquire(state.job, 1) &&
          (!IsLarge(state) || CountLargeMigrations(state.job) < kMaxLargeCountPerJob);
 }
 
@@ -266,6 +315,7 @@ Coroutine Backlog::Migrate(Choice choice) {
   const SegmentId segment = GetSegment(choice.object);
   const uint64_t digest = FindCandidate(choice.disk, choice.object)->digest;
   running_segments_.emplace(segment, choice.state);
+  context_.budget().automatic_slots().Acquire(choice.state.job, 1);
   SegmentMigration migration(context_, segment, choice.thoroughness);
   const Result<void> result =
       co_await AwaitCallback<void>([&](auto resume) { migration.Run(std::move(resume)); });
@@ -277,6 +327,7 @@ Coroutine Backlog::Migrate(Choice choice) {
     std::ignore = co_await AwaitCallback<void>([&](auto resume) { first.Run(std::move(resume)); });
   }
   running_segments_.erase(segment);
+  context_.budget().automatic_slots().Release(choice.state.job, 1);
 
   const TimePoint now = executor_.GetTime();
   Candidate* candidate = FindCandidate(choice.disk, choice.object);

@@ -38,6 +38,7 @@ class Backlog {
     std::map<ObjectId, Candidate> candidates;
     ObjectId next_object;  // Of the scan.
     TimePoint scan_start_time = TimePoint::min();
+    TimePoint slow_scan_time = TimePoint::min();  // Of the next page, if there are many candidates.
     TimePoint next_poll_time = TimePoint::min();  // The maximum while a request is in flight.
   };
 
@@ -51,6 +52,9 @@ class Backlog {
   void RunStep();
   void PollDisk(const DiskInfo& info, Disk& disk);
   size_t CountMigratingSegments(const Disk& disk) const;
+  // Takes candidates from the jobs that have the most, if the table is nearly full. The scan finds them
+  // again.
+  void EvictCandidates(Disk& disk);
   void RecordObject(Disk& disk, const ObjectSummary& summary);
   // Returns the thoroughness with which `candidate` should migrate by what is known of it.
   std::optional<Thoroughness> FindDueThoroughness(const Disk& disk, const Candidate& candidate) const;

@@ -8,6 +8,8 @@ namespace {
 constexpr uint64_t kMaxBatchLength = 16 * kMiB;
 // One batch is read while another is written, also at the end of a set.
 constexpr size_t kConcurrency = 2;
+// A job with a limit holds memory for at most this much of it, so that other jobs wait only briefly.
+constexpr double kMaxHeldSeconds = 4;
 // A hard disk sorts its reads. On flash a long queue would only delay the writes of other jobs.
 constexpr size_t kPieceReadConcurrency = 32;
 constexpr size_t kFlashPieceReadConcurrency = 4;
@@ -29,10 +31,11 @@ BaseWriter::BaseWriter(WorkerContext& context, SegmentReader& reader, const Atte
       reader_(reader),
       map_(attempt.base),
       code_(attempt.base.code),
+      job_(attempt.job),
       encoded_bytes_(encoded_bytes) {
   for (const auto& [id, length] : map_.ListChunks()) {
     auto upload =
-        std::make_unique<ChunkUpload>(context, reader.job_resources().source, chunk_disks.at(chunks_.size()),
+        std::make_unique<ChunkUpload>(context, reader.job_resources(), chunk_disks.at(chunks_.size()),
                                       DescribeChunk(attempt, id), length, stream, may_reclaim_trash);
     chunks_.push_back({id, length, std::move(upload)});
   }
@@ -54,18 +57,15 @@ Coroutine BaseWriter::WriteChunks(Callback<std::vector<uint64_t>> done) {
 }
 
 Coroutine BaseWriter::WriteSet(std::span<const Chunk> chunks, Callback<void> done) {
-  const uint64_t length = chunks.front().length;  // No chunk of the set is longer.
-  const uint64_t affordable_length = context_.GetJobMemoryBytes() / kConcurrency / code_.GetWidth();
-  const uint64_t batch_length =
-      std::clamp(AlignDown(affordable_length, kMaxPieceLength), kMaxPieceLength, kMaxBatchLength);
   const auto create = [&](size_t index, Callback<void> next) {
     chunks[index].upload->Create(std::move(next));
   };
-  const auto write_batch = [&](size_t index, Callback<void> next) {
-    WriteBatch(chunks, {index * batch_length, std::min(length, (index + 1) * batch_length)}, std::move(next));
+  uint64_t next_offset = 0;
+  const auto write_batches = [&](size_t, Callback<void> next) {
+    WriteBatches(chunks, next_offset, std::move(next));
   };
   Result<void> result = co_await AwaitLoop(chunks.size(), chunks.size(), create);
-  if (result) result = co_await AwaitLoop(DivideRoundingUp(length, batch_length), kConcurrency, write_batch);
+  if (result) result = co_await AwaitLoop(kConcurrency, kConcurrency, write_batches);
   // Also after an error, because the uploads must outlive their seals.
   for (const Chunk& chunk : chunks) {
     const Result<void> sealed =
@@ -75,19 +75,44 @@ Coroutine BaseWriter::WriteSet(std::span<const Chunk> chunks, Callback<void> don
   done(std::move(result));
 }
 
-Coroutine BaseWriter::WriteBatch(std::span<const Chunk> chunks, ByteRange range, Callback<void> done) {
-  uint64_t data_bytes = 0;
-  uint64_t memory_bytes = 0;
-  for (const Chunk& chunk : chunks) {
-    const uint64_t length = std::clamp(chunk.length, range.begin, range.end) - range.begin;
-    memory_bytes += length;
-    if (chunk.id.member_index < code_.data_count) data_bytes += length;
+Coroutine BaseWriter::WriteBatches(std::span<const Chunk> chunks, uint64_t& next_offset,
+                                   Callback<void> done) {
+  const uint64_t length = chunks.front().length;  // No chunk of the set is longer.
+  MigrationBudget& budget = context_.budget();
+  Result<void> result;
+  while (result && next_offset < length) {
+    MigrationBudget::MemoryRequest request{
+        .job = job_,
+        .row_bytes = CountChunkRangeBytes(chunks, {next_offset, next_offset + kMaxPieceLength}),
+        .max_row_count = DivideRoundingUp(std::min(length - next_offset, kMaxBatchLength), kMaxPieceLength)};
+    if (const double limit = reader_.job_resources().pacer.limit_bytes_per_s(); limit != 0)
+      request.max_job_bytes = static_cast<uint64_t>(kMaxHeldSeconds * limit);
+    const Result<uint64_t> row_count = co_await AwaitCallback<uint64_t>(
+        [&](auto resume) { budget.AcquireMemory(request, std::move(resume)); });
+    // The other loop may have advanced meanwhile, but no later row is larger.
+    const ByteRange range{next_offset, std::min(length, next_offset + *row_count * kMaxPieceLength)};
+    next_offset = range.end;
+    const uint64_t memory_bytes = CountChunkRangeBytes(chunks, range);
+    budget.ReleaseMemory(job_, *row_count * request.row_bytes - memory_bytes);
+    if (memory_bytes == 0) break;
+    result = co_await AwaitCallback<void>([&](auto resume) { WriteBatch(chunks, range, std::move(resume)); });
+    budget.ReleaseMemory(job_, memory_bytes);
   }
-  memory_bytes = std::min(memory_bytes, context_.GetJobMemoryBytes());
-  const std::array budgets{&reader_.job_resources().memory, &context_.memory()};
-  for (Semaphore* budget : budgets)
-    co_await AwaitTask([&](Task resume) { budget->Acquire(memory_bytes, std::move(resume)); });
+  if (!result) next_offset = length;
+  done(std::move(result));
+}
 
+uint64_t BaseWriter::CountChunkRangeBytes(std::span<const Chunk> chunks, ByteRange range) {
+  uint64_t byte_count = 0;
+  for (const Chunk& chunk : chunks)
+    byte_count += std::clamp(chunk.length, range.begin, range.end) - range.begin;
+  return byte_count;
+}
+
+Coroutine BaseWriter::WriteBatch(std::span<const Chunk> chunks, ByteRange range, Callback<void> done) {
+  const auto is_data = [&](const Chunk& chunk) { return chunk.id.member_index < code_.data_count; };
+  const uint64_t data_bytes =
+      CountChunkRangeBytes({chunks.begin(), std::ranges::partition_point(chunks, is_data)}, range);
   const size_t row_count = DivideRoundingUp(range.end - range.begin, kMaxPieceLength);
   Pieces pieces(code_.GetWidth(), std::vector<CodedPiece>(row_count));
   const auto encode = [&](size_t row, Callback<void> next) { EncodeRow(row, pieces, std::move(next)); };
@@ -101,7 +126,6 @@ Coroutine BaseWriter::WriteBatch(std::span<const Chunk> chunks, ByteRange range,
   if (result) result = co_await AwaitLoop(row_count, row_count, encode);
   if (result) result = co_await AwaitLoop(chunks.size(), chunks.size(), upload);
   pieces.clear();
-  for (Semaphore* budget : budgets) budget->Release(memory_bytes);
   if (result) encoded_bytes_ += data_bytes;
   done(std::move(result));
 }

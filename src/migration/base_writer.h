@@ -27,6 +27,9 @@ class BaseWriter {
   using Pieces = std::vector<std::vector<CodedPiece>>;  // By member, and then in order of offset.
 
   Coroutine WriteSet(std::span<const Chunk> chunks, Callback<void> done);
+  // Writes one batch after another from `next_offset` on, each as long as the job's memory allows.
+  Coroutine WriteBatches(std::span<const Chunk> chunks, uint64_t& next_offset, Callback<void> done);
+  static uint64_t CountChunkRangeBytes(std::span<const Chunk> chunks, ByteRange range);
   Coroutine WriteBatch(std::span<const Chunk> chunks, ByteRange range, Callback<void> done);
   void ReadBatch(std::span<const Chunk> chunks, ByteRange range, Pieces& pieces, Callback<void> done);
   void EncodeRow(size_t row, Pieces& pieces, Callback<void> done);
@@ -35,6 +38,7 @@ class BaseWriter {
   SegmentReader& reader_;
   const BaseMap map_;
   const ErasureCode code_;
+  const JobId job_;
   uint64_t& encoded_bytes_;
   std::vector<Chunk> chunks_;  // In the order of BaseMap::ListChunks.
 };

@@ -19,11 +19,12 @@ constexpr Duration kMaxRetryDelay = 2s;
 
 }  // namespace
 
-ChunkUpload::ChunkUpload(WorkerContext& context, RequestSource& source, DiskId disk,
+ChunkUpload::ChunkUpload(WorkerContext& context, JobResources& resources, DiskId disk,
                          ChunkDescription description, uint64_t length, uint64_t stream,
                          bool may_reclaim_trash)
     : context_(context),
-      source_(source),
+      source_(resources.source),
+      pacer_(resources.pacer),
       creation_{.target = {disk, context.executor().GenerateRandom()},
                 .file_system = context.map().GetIdentity(),
                 .description = description,
@@ -121,7 +122,11 @@ Coroutine ChunkUpload::WritePiece(uint64_t offset, CodedPiece piece, WallTime or
   TransferWindow& window = context_.upload_window();
   // A piece for this server uses no link, so it says nothing about one.
   const bool is_local = context_.map().FindDisk(creation_.target.disk)->server == context_.options().server;
+  // A disk counts half of each write, as for the two copies of a client's.
+  const uint64_t limited_bytes = piece.data.size() / 2;
   while (piece_failure_) {
+    const Result<TimePoint> start_time = co_await AwaitCallback<TimePoint>(
+        [&](auto resume) { pacer_.Acquire(limited_bytes, std::move(resume)); });
     const auto transfer = co_await AwaitCallback<TransferWindow::Transfer>([&](auto resume) {
       if (is_local) return resume(TransferWindow::Transfer());
       window.Acquire(MixBits(creation_.job.value) + creation_.target.disk.value, piece.data.size(),
@@ -132,6 +137,7 @@ Coroutine ChunkUpload::WritePiece(uint64_t offset, CodedPiece piece, WallTime or
       if (!piece_failure_) return resume(ForwardError(piece_failure_));
       SendPiece(request, piece.data, std::move(resume));
     });
+    pacer_.Release(limited_bytes, *start_time);
     if (transit_time) {
       if (!is_local) window.Release(*transfer, *transit_time);
       timeout_exponent_ = 0;

@@ -7,10 +7,10 @@
 
 namespace fairfs {
 
-// Must outlive its operations, as must `source`.
+// Must outlive its operations, as must `resources`.
 class ChunkUpload {
  public:
-  ChunkUpload(WorkerContext& context, RequestSource& source, DiskId disk, ChunkDescription description,
+  ChunkUpload(WorkerContext& context, JobResources& resources, DiskId disk, ChunkDescription description,
               uint64_t length, uint64_t stream, bool may_reclaim_trash);
 
   Coroutine Create(Callback<void> done);
@@ -38,6 +38,7 @@ class ChunkUpload {
 
   WorkerContext& context_;
   RequestSource& source_;
+  MigrationPacer& pacer_;
   const CreateChunkRequest creation_;
   const bool may_reclaim_trash_;
   uint64_t missing_bytes_;

@@ -19,6 +19,19 @@ constexpr Duration kMaxRetryDelay = 1s;
 
 }  // namespace
 
+void Semaphore::Acquire(uint64_t count, Task done) {
+  waiters_.emplace_back(count, std::move(done));
+  Release(0);
+}
+
+void Semaphore::Release(uint64_t count) {
+  free_count_ += count;
+  for (; !waiters_.empty() && waiters_.front().first <= free_count_; waiters_.pop_front()) {
+    free_count_ -= waiters_.front().first;
+    executor_.Post(std::move(waiters_.front().second));
+  }
+}
+
 FileMigrator::FileMigrator(Executor& executor, Transport& transport, ClientCore& client,
                            RequestContext caller, Duration timeout)
     : executor_(executor),

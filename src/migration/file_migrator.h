@@ -2,10 +2,26 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 
 #include "migration/worker_context.h"
 
 namespace fairfs {
+
+// Requests are granted in order.
+class Semaphore {
+ public:
+  Semaphore(Executor& executor, uint64_t count) : executor_(executor), free_count_(count) {}
+
+  // `done` runs in a later task.
+  void Acquire(uint64_t count, Task done);
+  void Release(uint64_t count);
+
+ private:
+  Executor& executor_;
+  uint64_t free_count_;
+  std::deque<std::pair<uint64_t, Task>> waiters_;
+};
 
 // Single-threaded. Must outlive its operations, or be destroyed after the executor has stopped.
 class FileMigrator {

@@ -5,7 +5,6 @@
 namespace fairfs {
 namespace {
 
-constexpr size_t kMaxRunningCommandCount = 64;
 constexpr Duration kMaxReplyDelay = 1s;
 // A result is kept for this long, in case its reply is lost.
 constexpr Duration kResultLifetime = 10s;
@@ -20,12 +19,16 @@ class Worker final : public MigrationWorker {
     if (request.is_for_truncation && !context_.options().config.is_automatic)
       return done(MakeError(ErrorCode::kUnsupported, "migration is not automatic"));
     if (!commands_.contains(key)) {
-      if (running_command_count_ >= kMaxRunningCommandCount) {
-        return done(MakeError(ErrorCode::kWouldBlock, "storage server {} is migrating {} segments",
-                              context_.options().server, running_command_count_));
+      const JobId job = request.capability.job;
+      if (const JobAllocator& slots = context_.budget().command_slots(); !slots.CanAcquire(job, 1)) {
+        return done(MakeError(ErrorCode::kWouldBlock,
+                              "storage server {} is migrating {} segments of job {:x}",
+                              context_.options().server, slots.GetHeldCount(job), job));
       }
-      StartCommand(key, request.is_for_truncation ? Thoroughness::kTruncatedBases : Thoroughness::kAllBases,
-                   request.may_reclaim_trash, request.capability.job);
+      const Thoroughness thoroughness =
+          request.includes_new_data ? Thoroughness::kNewData : Thoroughness::kTruncatedBases;
+      StartCommand(key, request.is_for_truncation ? thoroughness : Thoroughness::kAllBases,
+                   request.may_reclaim_trash, job);
     }
     Command& command = commands_.at(key);
     SendReply(command);
@@ -47,11 +50,11 @@ class Worker final : public MigrationWorker {
 
   void StartCommand(const CommandKey& key, Thoroughness thoroughness, bool may_reclaim_trash, JobId job) {
     Command& command = commands_[key];
-    ++running_command_count_;
+    context_.budget().command_slots().Acquire(job, 1);
     command.migration =
         std::make_unique<SegmentMigration>(context_, key.first, thoroughness, may_reclaim_trash, job);
-    command.migration->Run([this, key, &command](const Result<void>& result) {
-      --running_command_count_;
+    command.migration->Run([this, key, job, &command](const Result<void>& result) {
+      context_.budget().command_slots().Release(job, 1);
       const MigrateSegmentReply reply{/*is_complete=*/true, command.migration->encoded_bytes()};
       command.result = result ? Result<MigrateSegmentReply>(reply) : ForwardError(result);
       command.migration.reset();
@@ -71,7 +74,6 @@ class Worker final : public MigrationWorker {
   WorkerContext context_;
   Backlog backlog_{context_};
   std::map<CommandKey, Command> commands_;
-  size_t running_command_count_ = 0;
 };
 
 }  // namespace

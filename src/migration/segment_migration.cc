@@ -176,6 +176,8 @@ Coroutine SegmentMigration::MigrateRange(RangeSnapshot snapshot, Callback<void> 
   if (!logged) co_return done(ForwardError(logged));
   attempt->base = *logged;
   attempt_ = logged->id;
+  std::ignore = co_await AwaitCallback<void>(
+      [&](auto resume) { context_.WaitForLimit(segment_.job, std::move(resume)); });
   BaseWriter writer(context_, *reader_, *attempt, std::move(disks), ChooseStream(attempt->base),
                     may_reclaim_trash_, encoded_bytes_);
   Result<std::vector<uint64_t>> incarnations = co_await AwaitCallback<std::vector<uint64_t>>(

@@ -239,6 +239,9 @@ Coroutine SegmentReader::ReadPiece(std::vector<ChunkExtent> extents, Callback<Co
     ForEachUnit({extent.file_offset, extent.file_offset + extent.length}, stripes_.layout().stripe_unit,
                 [&](ByteRange unit) { units.push_back(unit); });
   }
+  MigrationPacer& pacer = job_resources_->pacer;
+  const Result<TimePoint> start_time = co_await AwaitCallback<TimePoint>(
+      [&](auto resume) { pacer.Acquire(CountBytes(units), std::move(resume)); });
   TransferWindow& window = context_.read_window();
   const auto transfer = co_await AwaitCallback<TransferWindow::Transfer>(
       [&](auto resume) { window.Acquire(job_.value, CountBytes(units), std::move(resume)); });
@@ -254,6 +257,7 @@ Coroutine SegmentReader::ReadPiece(std::vector<ChunkExtent> extents, Callback<Co
     if (!result || ClipRanges(parts.unwritten_ranges, base->base().range).empty()) continue;
     result = co_await AwaitCallback<void>([&](auto resume) { ReadBase(base, parts, std::move(resume)); });
   }
+  pacer.Release(CountBytes(units), *start_time);
   if (!result) {
     window.Abort(*transfer);
     read_failure_ = result;

@@ -1,5 +1,7 @@
 #include "migration/worker_context.h"
 
+#include "protocol/backlog_messages.h"
+
 namespace fairfs {
 namespace {
 
@@ -7,35 +9,49 @@ constexpr Duration kAvoidanceTime = 5s;
 
 }  // namespace
 
-void Semaphore::Acquire(uint64_t count, Task done) {
-  waiters_.emplace_back(count, std::move(done));
-  Release(0);
-}
-
-void Semaphore::Release(uint64_t count) {
-  free_count_ += count;
-  for (; !waiters_.empty() && waiters_.front().first <= free_count_; waiters_.pop_front()) {
-    free_count_ -= waiters_.front().first;
-    executor_.Post(std::move(waiters_.front().second));
-  }
-}
-
 WorkerContext::WorkerContext(Executor& executor, Transport& transport, MigrationOptions options)
     : options_(std::move(options)),
       client_(executor, transport, {.metadata_addresses = options_.metadata_addresses}),
-      memory_(executor, options_.memory_bytes) {
+      budget_(executor, options_.memory_bytes) {
+  executor.SchedulePeriodically(kLimitRefreshInterval, [this] { RefreshLimits(); });
   client_.map_cache.SelectWholeMap();
 }
 
 std::shared_ptr<JobResources> WorkerContext::GetJobResources(JobId job) {
-  std::erase_if(jobs_, [](const auto& entry) { return entry.second.expired(); });
-  std::shared_ptr<JobResources> resources = jobs_[job].lock();
-  if (resources) return resources;
-  resources = std::make_shared<JobResources>(
-      JobResources{{NoteTracker(ClientId{executor().GenerateRandom()}, executor().GetTime())},
-                   Semaphore(executor(), GetJobMemoryBytes())});
-  jobs_[job] = resources;
+  std::shared_ptr<JobResources>& resources = jobs_[job];
+  if (!resources) resources = std::make_shared<JobResources>(executor());
   return resources;
+}
+
+void WorkerContext::WaitForLimit(JobId job, Callback<void> done) {
+  jobs_.at(job)->is_limit_known ? done({}) : FetchLimits({job}, std::move(done));
+}
+
+void WorkerContext::RefreshLimits() {
+  // A pacer must outlast the gap between two migrations, or each would start at once.
+  std::erase_if(jobs_, [](const auto& entry) {
+    return entry.second.use_count() == 1 && !entry.second->pacer.IsDelaying();
+  });
+  std::vector<JobId> jobs;
+  for (const auto& [job, resources] : jobs_) {
+    if (resources.use_count() != 1 && jobs.size() < kMaxMigratingJobCount) jobs.push_back(job);
+  }
+  if (!jobs.empty()) FetchLimits(std::move(jobs), [](const Result<void>&) {});
+}
+
+void WorkerContext::FetchLimits(std::vector<JobId> jobs, Callback<void> done) {
+  const GetMigrationLimitsRequest request{options_.server, jobs};
+  client_.metadata.SendOnce(
+      request, kLimitRefreshInterval,
+      [this, jobs = std::move(jobs), done = std::move(done)](const Result<MigrationLimits>& reply) mutable {
+        for (size_t index = 0; reply && index < std::min(jobs.size(), reply->bytes_per_s.size()); ++index) {
+          const auto entry = jobs_.find(jobs[index]);
+          if (entry == jobs_.end()) continue;
+          entry->second->is_limit_known = true;
+          entry->second->pacer.SetLimit(static_cast<double>(reply->bytes_per_s[index]));
+        }
+        done({});
+      });
 }
 
 void WorkerContext::AvoidDisk(DiskId disk) {

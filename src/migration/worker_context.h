@@ -1,34 +1,22 @@
 // The components that all migrations of one storage server share.
 #pragma once
 
-#include <deque>
-
 #include "client/client_context.h"
 #include "common/coroutine.h"
 #include "common/transfer_window.h"
+#include "migration/migration_budget.h"
 #include "migration/migration_options.h"
 
 namespace fairfs {
 
-// Requests are granted in order.
-class Semaphore {
- public:
-  Semaphore(Executor& executor, uint64_t count) : executor_(executor), free_count_(count) {}
-
-  // `done` runs in a later task.
-  void Acquire(uint64_t count, Task done);
-  void Release(uint64_t count);
-
- private:
-  Executor& executor_;
-  uint64_t free_count_;
-  std::deque<std::pair<uint64_t, Task>> waiters_;
-};
-
 // What the migrations of one job share.
 struct JobResources {
+  explicit JobResources(Executor& executor)
+      : source{NoteTracker(ClientId{executor.GenerateRandom()}, executor.GetTime())}, pacer(executor) {}
+
   RequestSource source;
-  Semaphore memory;  // Keeps a job with a small share of the disks from holding all of the worker's.
+  MigrationPacer pacer;
+  bool is_limit_known = false;
 };
 
 class WorkerContext {
@@ -39,7 +27,7 @@ class WorkerContext {
   const MigrationOptions& options() const { return options_; }
   ClientContext& client() { return client_; }
   const ClusterMap& map() const { return client_.map_cache.map(); }
-  Semaphore& memory() { return memory_; }
+  MigrationBudget& budget() { return budget_; }
   // A flow is a job for reads, and a job and a disk for uploads.
   TransferWindow& read_window() { return read_window_; }
   TransferWindow& upload_window() { return upload_window_; }
@@ -48,7 +36,9 @@ class WorkerContext {
   void RefreshMap() { client_.map_cache.PollShard(options_.shard_address); }
   Deadline MakeDeadline() { return {executor().GetTime() + kClaimTimeout}; }
   std::shared_ptr<JobResources> GetJobResources(JobId job);
-  uint64_t GetJobMemoryBytes() const { return options_.memory_bytes / 3 * 2; }
+  // `done` runs once the pacer of `job` knows the job's limit, or the leader has failed to answer. The caller
+  // must hold the job's resources.
+  void WaitForLimit(JobId job, Callback<void> done);
 
   // For a disk that has refused a chunk or has not answered. The cluster map may not show that.
   void AvoidDisk(DiskId disk);
@@ -83,14 +73,16 @@ class WorkerContext {
   // Is charged for the requests to the leader.
   static constexpr std::string_view kMigrationJobName = "system.migrate";
 
+  void RefreshLimits();
+  void FetchLimits(std::vector<JobId> jobs, Callback<void> done);
   void Offload(Task work, Task done);
 
   const MigrationOptions options_;
   ClientContext client_;
-  Semaphore memory_;
+  MigrationBudget budget_;
   TransferWindow read_window_{client_.executor};
   TransferWindow upload_window_{client_.executor};
-  std::map<JobId, std::weak_ptr<JobResources>> jobs_;
+  std::map<JobId, std::shared_ptr<JobResources>> jobs_;
   std::map<DiskId, TimePoint> avoidance_end_times_;
 };
 

@@ -60,4 +60,23 @@ struct DescribeObjectsRequest {
 // A server with a backlog reports its age this often.
 inline constexpr Duration kBacklogReportInterval = 2s;
 
+inline constexpr size_t kMaxMigratingJobCount = 4096;
+// A server repeats GetMigrationLimitsRequest this often while it migrates.
+inline constexpr Duration kLimitRefreshInterval = 500ms;
+
+struct MigrationLimits {
+  // Parallel to the request's jobs: each one's limit, divided by the servers that migrate for it. 0 is none.
+  std::vector<uint64_t> bytes_per_s;
+};
+
+// Sent to the leader. The reply decides only speed.
+struct GetMigrationLimitsRequest {
+  static constexpr MessageType kType = 1320;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = MigrationLimits;
+
+  ServerId server;
+  std::vector<JobId> jobs;  // For which the server is migrating. At most kMaxMigratingJobCount.
+};
+
 }  // namespace fairfs

@@ -124,6 +124,7 @@ struct MigrateSegmentRequest {
   // Replaces only the bases that are truncated by a quarter, or reopened without a later write. Fails with
   // kUnsupported if migration is not automatic.
   bool is_for_truncation = false;
+  bool includes_new_data = false;  // With `is_for_truncation`: also encodes the data outside bases.
 };
 
 }  // namespace fairfs

@@ -49,10 +49,29 @@ class DiskPlanner {
     return known != nullptr ? known->pool : ChooseDefaultPool(draft_.disks, report.is_flash, pools_);
   }
 
+  // Requires that there is no pool yet. Releases without pools have not recorded the kinds of their disks.
+  bool HasDiskOfUnknownKind() const {
+    return std::ranges::any_of(draft_.disks,
+                               [](const DiskInfo& disk) { return disk.mode != DiskMode::kRemoved; });
+  }
+
+  // Each disk corrects this when it registers. One that has failed for good must not decide its pool's kind.
+  void AssumeFlashDrives() {
+    for (DiskInfo& disk : draft_.disks) {
+      disk.is_flash = true;
+      draft_.changed_disks.insert(disk.id);
+    }
+  }
+
   void RegisterDisk(const DiskMonitor::Registration& registration) {
     const DiskReport& report = registration.report;
     auto disk = std::ranges::find(draft_.disks, report.uuid, &DiskInfo::uuid);
     if (report.replaced_incarnation != (disk == draft_.disks.end() ? 0 : disk->incarnation)) return;
+    if (pools_.empty() && HasDiskOfUnknownKind()) {
+      // A new flash drive would form a pool of its own beside others of its kind. Its next heartbeat retries.
+      if (disk == draft_.disks.end() && report.is_flash && !IsValidPoolName(report.pool)) return;
+      if (disk != draft_.disks.end() && report.is_flash) AssumeFlashDrives();
+    }
     const PoolId pool = ChoosePool(registration, disk == draft_.disks.end() ? nullptr : &*disk);
     if (disk == draft_.disks.end()) {
       disk = draft_.disks.insert(

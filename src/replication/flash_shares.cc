@@ -22,8 +22,10 @@ constexpr Duration kRetentionTime = 10min;
 // Clients report kNoSpace after about 3 s of refusals.
 constexpr Duration kMaxRefusalTime = 1s;
 constexpr size_t kMaxJobCount = 4096;
-constexpr size_t kMaxSpillingJobCount = 256;  // Each heartbeat lists them.
-constexpr size_t kMaxRefusalCount = 4096;     // For each job.
+constexpr size_t kMaxObjectCount = 4096;       // Of all jobs. Each reconciliation looks them up.
+constexpr Duration kEmptyObjectLifetime = 2s;  // A write is not visible in its object until it is durable.
+constexpr size_t kMaxSpillingJobCount = 256;   // Each heartbeat lists them.
+constexpr size_t kMaxRefusalCount = 4096;      // For each job.
 
 }  // namespace
 
@@ -39,7 +41,10 @@ bool CanSpill(const ClusterMap& map, PoolId pool) {
   });
 }
 
-void FlashShares::SetCallbacks(std::function<double(JobId)> get_weight, std::function<void()> on_spill) {
+void FlashShares::SetCallbacks(std::function<double(JobId)> get_weight,
+                               std::function<uint64_t(const ObjectId&)> get_data_bytes,
+                               std::function<void()> on_spill) {
+  get_data_bytes_ = std::move(get_data_bytes);
   get_weight_ = std::move(get_weight);
   on_spill_ = std::move(on_spill);
 }
@@ -51,25 +56,52 @@ void FlashShares::SetEnabled(bool is_enabled) {
   spilling_jobs_.clear();
 }
 
-bool FlashShares::RecordWrite(JobId job, uint64_t byte_count, TimePoint now) {
+bool FlashShares::RecordWrite(JobId job, const ObjectId& object, uint64_t byte_count, TimePoint now) {
   if (!is_enabled_ || IsSystemJob(job) || (jobs_.size() >= kMaxJobCount && !jobs_.contains(job)))
     return false;
   Job& entry = jobs_[job];
   entry.stored_bytes += static_cast<double>(byte_count);
   entry.write_time = now;
+  ObjectWrites& writes = entry.objects[object];
+  writes = {writes.byte_count + byte_count, now};
   bytes_until_update_ -= static_cast<int64_t>(byte_count);
   return bytes_until_update_ <= 0;
 }
 
-void FlashShares::ReconcileBytes(double used_bytes) {
-  double job_bytes = 0;
-  for (const auto& [id, job] : jobs_) job_bytes += job.stored_bytes;
-  if (job_bytes + other_bytes_ > used_bytes) {
-    const double factor = used_bytes / (job_bytes + other_bytes_);
-    for (auto& [id, job] : jobs_) job.stored_bytes *= factor;
-    job_bytes *= factor;
+double FlashShares::CountObjectBytes(Job& job, TimePoint now) const {
+  uint64_t byte_count = 0;
+  absl::erase_if(job.objects, [&](const auto& entry) {
+    const uint64_t data_bytes = get_data_bytes_(entry.first);
+    byte_count += std::min(entry.second.byte_count, data_bytes);
+    return data_bytes == 0 && now - entry.second.last_time > kEmptyObjectLifetime;
+  });
+  return static_cast<double>(byte_count);
+}
+
+void FlashShares::ReconcileBytes(double used_bytes, TimePoint now) {
+  double unlisted_bytes = used_bytes;
+  double estimated_bytes = 0;
+  size_t object_count = 0;
+  for (auto& [id, job] : jobs_) {
+    job.stored_bytes = CountObjectBytes(job, now);
+    unlisted_bytes = std::max(0.0, unlisted_bytes - job.stored_bytes);
+    estimated_bytes += job.estimated_bytes;
+    object_count += job.objects.size();
   }
-  other_bytes_ = used_bytes - job_bytes;
+  const double old_bytes = estimated_bytes + other_bytes_;
+  const double factor = old_bytes > unlisted_bytes ? unlisted_bytes / old_bytes : 1;
+  other_bytes_ = unlisted_bytes - factor * estimated_bytes;
+  for (auto& [id, job] : jobs_) {
+    job.estimated_bytes *= factor;
+    job.stored_bytes += job.estimated_bytes;
+  }
+  while (object_count > kMaxObjectCount) {
+    Job& job = std::ranges::max_element(jobs_, {}, [](const auto& entry) {
+                 return entry.second.objects.size();
+               })->second;
+    object_count -= std::exchange(job.objects, {}).size();
+    job.estimated_bytes = job.stored_bytes;
+  }
 }
 
 bool FlashShares::ExceedsShare(JobId id, const Job& job, double free_bytes, const StoreUsage& usage) const {
@@ -89,7 +121,7 @@ void FlashShares::Update(const StoreUsage& usage, TimePoint now) {
   // Writes in progress are not yet in `usage`, so reconciling at each call would disown them.
   if (now >= reconciliation_time_) {
     reconciliation_time_ = now + kReconciliationInterval;
-    ReconcileBytes(static_cast<double>(usage.capacity_bytes - usage.free_bytes));
+    ReconcileBytes(static_cast<double>(usage.capacity_bytes - usage.free_bytes), now);
     const Duration retention_time = jobs_.size() >= kMaxJobCount ? kActiveTime : kRetentionTime;
     absl::erase_if(jobs_, [&](const auto& entry) {
       return now - entry.second.write_time > retention_time && !IsSpilling(entry.first);

@@ -19,17 +19,20 @@ bool CanSpill(const ClusterMap& map, PoolId pool);
 // its weight. Above that it *spills*: its new stripe units go to hard disks. So no job fills the drive, and
 // one that holds little always finds space. See journal/pools.md.
 //
-// Stored data does not name its job, so a job's bytes are an estimate: what it has written, reduced in
-// proportion whenever space is freed. This is soft state that decides only speed. Performs no I/O.
+// Stored data does not name its job, so this remembers what each job has written to each object. The job
+// holds that much, or the object's data if that is less. If there are too many objects, the bytes of the job
+// with the most become an estimate, which is reduced in proportion whenever other space is freed. This is
+// soft state that decides only speed. Performs no I/O.
 class FlashShares {
  public:
   // `on_spill` runs when a job begins to spill, which the leader must learn before it can move a segment.
-  void SetCallbacks(std::function<double(JobId)> get_weight, std::function<void()> on_spill);
+  void SetCallbacks(std::function<double(JobId)> get_weight,
+                    std::function<uint64_t(const ObjectId&)> get_data_bytes, std::function<void()> on_spill);
   // While false, nothing is recorded and no job spills.
   void SetEnabled(bool is_enabled);
 
   // Call for each write that the drive stores, as primary or not. Returns true if Update is due.
-  bool RecordWrite(JobId job, uint64_t byte_count, TimePoint now);
+  bool RecordWrite(JobId job, const ObjectId& object, uint64_t byte_count, TimePoint now);
   // Must also be called periodically.
   void Update(const StoreUsage& usage, TimePoint now);
 
@@ -49,16 +52,27 @@ class FlashShares {
     TimePoint last_time;
   };
 
+  struct ObjectWrites {
+    uint64_t byte_count = 0;
+    TimePoint last_time;
+  };
+
   struct Job {
-    double stored_bytes = 0;
+    double stored_bytes = 0;     // In `objects`, and `estimated_bytes`.
+    double estimated_bytes = 0;  // In objects that have been dropped from `objects`.
+    absl::btree_map<ObjectId, ObjectWrites> objects;
     TimePoint write_time;
     absl::btree_map<ObjectId, Refusal> refusals;
   };
 
-  void ReconcileBytes(double used_bytes);
+  // Returns the bytes that `job` holds in Job::objects, and drops the objects that have been empty for a
+  // while.
+  double CountObjectBytes(Job& job, TimePoint now) const;
+  void ReconcileBytes(double used_bytes, TimePoint now);
   bool ExceedsShare(JobId id, const Job& job, double free_bytes, const StoreUsage& usage) const;
 
   std::function<double(JobId)> get_weight_ = [](JobId) { return 1; };
+  std::function<uint64_t(const ObjectId&)> get_data_bytes_ = [](const ObjectId&) { return 0; };
   std::function<void()> on_spill_ = [] {};
   bool is_enabled_ = false;
   absl::btree_map<JobId, Job> jobs_;

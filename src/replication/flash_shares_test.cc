@@ -12,7 +12,11 @@ constexpr JobId kLight{2};
 class FlashSharesTest : public testing::Test {
  protected:
   FlashSharesTest() {
-    shares_.SetCallbacks([](JobId job) { return job.value; }, [this] { ++spill_count_; });
+    shares_.SetCallbacks([](JobId job) { return job.value; },
+                         [this](const ObjectId& object) {
+                           return object.segment == 0 ? stored_bytes_[JobId{object.file.value}] : 0;
+                         },
+                         [this] { ++spill_count_; });
     shares_.SetEnabled(true);
   }
 
@@ -22,7 +26,7 @@ class FlashSharesTest : public testing::Test {
       double used_bytes = 0;
       for (const JobId job : jobs) {
         if (shares_.IsSpilling(job)) continue;
-        shares_.RecordWrite(job, kMiB, now_);
+        shares_.RecordWrite(job, {.file = FileId{job.value}}, kMiB, now_);
         stored_bytes_[job] += kMiB;
       }
       for (auto& [job, bytes] : stored_bytes_) used_bytes += bytes *= 1 - freed_fraction;
@@ -49,6 +53,28 @@ TEST_F(FlashSharesTest, SpaceFollowsTheWeightsAsItIsFreed) {
   Run({kLight}, 2000);
   Run({kLight, kHeavy}, 20000, /*freed_fraction=*/0.0005);
   EXPECT_NEAR(stored_bytes_[kHeavy] / stored_bytes_[kLight], 4, 1);
+}
+
+TEST_F(FlashSharesTest, DeletedBytesDoNotCount) {
+  Run({kHeavy}, 800);
+  Run({}, 2000);
+  for (int count = 0; count < 500; ++count) {
+    Run({kLight}, 8);
+    ASSERT_FALSE(shares_.IsNearShare(kLight, {kCapacity, 192 * kMiB}, /*free_fraction=*/0.45));
+    stored_bytes_[kLight] = 0;
+  }
+}
+
+TEST_F(FlashSharesTest, JobWithTooManyObjectsKeepsItsBytes) {
+  constexpr uint64_t kObjectSize = 10 * kKiB;
+  shares_.SetCallbacks([](JobId) { return 1; }, [](const ObjectId&) { return kObjectSize; }, [] {});
+  uint64_t used_bytes = 0;
+  for (FileId file; !shares_.IsSpilling(kLight) && used_bytes < kCapacity; ++file.value, now_ += 1ms) {
+    shares_.RecordWrite(kLight, {.file = file}, kObjectSize, now_);
+    used_bytes += kObjectSize;
+    shares_.Update({kCapacity, kCapacity - used_bytes}, now_);
+  }
+  EXPECT_NEAR(1.0 * used_bytes / kCapacity, 5.0 / 6, 0.01);
 }
 
 TEST_F(FlashSharesTest, RefusalsEndWithASealOrAfterASecond) {

@@ -66,8 +66,8 @@ struct DiskContext {
   uint64_t GetFreeBytes() const { return space.AdjustUsage(GetStore().GetUsage()).free_bytes; }
   PoolId GetPool() const { return map.disks[disk.value].pool; }
   // For each client write that this disk stores.
-  void ChargeSpace(JobId job, uint64_t byte_count) {
-    if (flash_shares.RecordWrite(job, byte_count, executor.GetTime()))
+  void ChargeSpace(JobId job, const ObjectId& object, uint64_t byte_count) {
+    if (flash_shares.RecordWrite(job, object, byte_count, executor.GetTime()))
       flash_shares.Update(GetStore().GetUsage(), executor.GetTime());
   }
   Result<ReserveSpaceReply> ReserveSpace(const ReserveSpaceRequest& request) {

@@ -513,7 +513,7 @@ void GroupReplica::Replicate(ReplicateRequest request, Buffer payload, Callback<
   if (!request.record.pieces.empty()) {
     group_->disk.run_clock.RecordReplicaWrite(request.record.pieces.front().extent.version.sequence,
                                               payload.size());
-    group_->disk.ChargeSpace(request.tag.job, payload.size());
+    group_->disk.ChargeSpace(request.tag.job, request.record.object, payload.size());
   }
   const ObjectId object = request.record.object;
   // A record whose page cannot be read would delay every later record of the disk, and the next epoch's

@@ -101,6 +101,23 @@ TEST_F(MembershipControllerTest, FailureIsKeptAcrossARestartUntilTheGroupHasTwoC
   EXPECT_FALSE(map_.disks[1].has_failed);
 }
 
+TEST_F(MembershipControllerTest, FlashDriveThatIsAddedDuringAnUpgradeJoinsTheOldFlashDrives) {
+  map_.pools.clear();
+  silent_servers_ = {0, 1, 2, 3};
+  reports_.push_back({.uuid = 200, .incarnation = 1, .capacity_bytes = kGiB, .free_bytes = kGiB});
+  for (DiskReport& report : reports_) report.is_flash = true;
+  RunFor(5s);
+  Restart(0);
+  RunFor(1s);
+  ASSERT_EQ(map_.disks.size(), 5);
+  EXPECT_EQ(map_.disks[4].pool, map_.disks[0].pool);
+
+  reports_[1].is_flash = false;
+  Restart(1);
+  RunFor(1s);
+  EXPECT_FALSE(map_.pools.at(0).is_flash);
+}
+
 TEST_F(MembershipControllerTest, ReplacesSilentPrimaryWithinTwoSeconds) {
   silent_servers_ = {0};
   RunFor(1s);

@@ -218,7 +218,7 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
     space_->RecordUnitWrite({object, GetUnitRange(request).begin}, payload.size(), remainder_bytes);
   next_sequence_ = std::max(next_sequence_, group_->disk.run_clock.sequence());
   group_->disk.run_clock.RecordPrimaryWrite(payload.size());
-  group_->disk.ChargeSpace(request.tag.job, payload.size());
+  group_->disk.ChargeSpace(request.tag.job, object, payload.size());
   // A retry is written again with its first version: that changes nothing on a member that has it, and
   // puts it on a member that has joined since.
   const Version version = status.version.value_or(Version{group_->info.epoch, next_sequence_});

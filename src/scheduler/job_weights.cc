@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "scheduler/successor_job.h"
+
 namespace fairfs {
 namespace {
 
@@ -48,6 +50,21 @@ void JobWeights::SetTable(const JobTable& table) {
                  .reservation_bytes_per_s = static_cast<double>(settings.reservation_bytes_per_s),
                  .limit_bytes_per_s = static_cast<double>(settings.limit_bytes_per_s)};
     if (!settings.account.empty()) job.account_index = get_account_index(settings.account);
+  }
+  // A successor stands for jobs of its account, so it has their mean weight unless it is registered.
+  std::vector<std::pair<double, double>> weight_sums_and_counts(accounts_.size());
+  for (const JobSettings& settings : table.jobs) {
+    if (settings.account.empty()) continue;
+    auto& [sum, count] = weight_sums_and_counts[account_indexes.at(settings.account)];
+    sum += ClampWeight(settings.weight);
+    ++count;
+  }
+  for (const auto& [name, index] : account_indexes) {
+    const auto [entry, is_new] = jobs_.try_emplace(MakeJobId(MakeSuccessorName(name)));
+    Job& job = entry->second;
+    if (const auto [sum, count] = weight_sums_and_counts[index]; is_new && count > 0)
+      job.share.weight = sum / count;
+    if (!job.account_index) job.account_index = index;
   }
 }
 

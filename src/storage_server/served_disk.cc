@@ -139,8 +139,12 @@ void ServedDisk::HandleMapChange() {
                                            incarnation_, start_time_);
   replicas_->context().is_reopened = disk_.expected_uuid != 0;
   queue_.SetPool(info->pool);
-  replicas_->context().flash_shares.SetCallbacks([this](JobId job) { return queue_.GetJobWeight(job); },
-                                                 [this] { executor_.Post([this] { on_slowdown_(); }); });
+  replicas_->context().flash_shares.SetCallbacks(
+      [this](JobId job) { return queue_.GetJobWeight(job); },
+      [this](const ObjectId& object) {
+        return store_->FindObject(object).value_or(ObjectSummary()).data_bytes;
+      },
+      [this] { executor_.Post([this] { on_slowdown_(); }); });
   chunk_maintenance_ =
       std::make_unique<ChunkMaintenance>(replicas_->context(), leader_, scrub_period_, min_cell_size_,
                                          std::bind_front(&ServedDisk::RunInBackground, this));

@@ -447,6 +447,20 @@ TEST_F(MigrationScenario, ClosedFileLeavesFlashWithItsFirstSegmentAndASmallOneSt
   ExpectData(0, first_write_);
 }
 
+TEST_F(MigrationScenario, HeaderThatIsWrittenAfterTheMigrationLeavesFlash) {
+  StartCluster(BuildOptions(/*is_automatic=*/true));
+  CloseEverywhere();
+  ASSERT_OK(cluster_->CreateFile(1));
+  Run(0, {.kind = OperationKind::kWrite, .file = 1, .offset = kSecondSegment, .length = kLength});
+  CloseEverywhere(1);
+  RunFor(30s);
+  const uint64_t old_bytes = cluster_->GetStatus().value().migration.unencoded_bytes;
+  Run(0, {.kind = OperationKind::kWrite, .file = 1, .length = 512});
+  CloseEverywhere(1);
+  RunFor(15s);
+  EXPECT_EQ(cluster_->GetStatus().value().migration.unencoded_bytes, old_bytes);
+}
+
 TEST_F(MigrationScenario, ShortFlashLosesOpenAndSmallFilesToo) {
   StartCluster(BuildOptions(/*is_automatic=*/true));
   Run(1, MakeWrite(kSecondSegment));

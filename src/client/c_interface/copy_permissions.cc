@@ -40,7 +40,11 @@ Result<void> CopyLayout(ClientRuntime& runtime, FileId source, FileId destinatio
   SetLayoutPolicyRequest request{.path = {destination}, .policy = std::move(*policy)};
   if (!pools->write_pool.is_default) request.write_pool = pools->write_pool.name;
   if (!pools->capacity_pool.is_default) request.capacity_pool = pools->capacity_pool.name;
-  FAIRFS_RETURN_IF_ERROR(runtime.CallMetadata(std::move(request), options));
+  auto result = runtime.CallMetadata(request, options);
+  // Only an administrator may choose flash for migrated data.
+  if (!result && result.error().code == ErrorCode::kNotPermitted && std::exchange(request.capacity_pool, {}))
+    result = runtime.CallMetadata(std::move(request), options);
+  FAIRFS_RETURN_IF_ERROR(result);
   return {};
 }
 
