@@ -8,6 +8,7 @@ namespace fairfs {
 namespace {
 
 constexpr size_t kMaxCachedLayoutCount = 1024;
+constexpr size_t kMaxBaseGrantCount = 16384;
 constexpr uint64_t kMaxTotalWeight = 1 << 22;
 // A recovery asks many disks, so it begins only after this silence of the leader, and as long after the last.
 constexpr Duration kRecoveryDelay = 1s;
@@ -69,7 +70,27 @@ bool LayoutCache::IsRangeRetired(ByteRange range, std::optional<uint64_t> min_re
   return true;
 }
 
+std::optional<BaseGrant> LayoutCache::FindBaseGrant(BaseId base) const {
+  if (!needs_base_grants_) return BaseGrant();
+  if (base_grants_.empty()) return std::nullopt;
+  if (const BaseGrant& last = base_grants_.rbegin()->second; last.Covers(base)) return last;
+  const auto entry = base_grants_.find(base);
+  return entry == base_grants_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+void LayoutCache::InstallBaseGrants(const std::vector<BaseGrant>& grants) {
+  needs_base_grants_ = true;
+  // The last one covers the future bases.
+  if (base_grants_.size() > kMaxBaseGrantCount)
+    base_grants_.erase(base_grants_.begin(), std::prev(base_grants_.end()));
+  for (const BaseGrant& grant : grants) {
+    BaseGrant& known = base_grants_.try_emplace(grant.last, grant).first->second;
+    if (grant.first < known.first) known = grant;
+  }
+}
+
 void LayoutCache::InstallView(FileView view, uint64_t request_number) {
+  if (view.base_grants) InstallBaseGrants(*view.base_grants);
   ObserveGeneration(view.generation);
   if (view.generation < generation_) return;
   lost_ranges_ = std::move(view.lost_ranges);

@@ -35,6 +35,8 @@ class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
   const StripeMap* FindLayout(uint32_t index) const;
   // Returns the base whose range contains `offset`, or null if there is none or its layout is not cached.
   std::shared_ptr<const BaseMap> FindBaseMap(uint64_t offset);
+  // Returns nothing if this client may not read the chunks of `base`.
+  std::optional<BaseGrant> FindBaseGrant(BaseId base) const;
   // The number of layout requests so far.
   uint64_t request_count() const { return request_count_; }
   // True if a cached layout, which was requested after `min_request_count` others, says that the groups had
@@ -96,6 +98,7 @@ class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
   void SendNextRequest();
   GetSegmentsRequest BuildRequest(const LayoutDemand& demand) const;
   void HandleReply(const GetSegmentsRequest& request, const HandleState& handle, Result<FileView> view);
+  void InstallBaseGrants(const std::vector<BaseGrant>& grants);
   void EvictLayouts(uint32_t recent_index);
 
   ClientContext& context_;
@@ -104,6 +107,8 @@ class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
   std::optional<uint64_t> zero_truncation_count_;
   std::vector<GenerationRange> lost_generations_;
   std::vector<ByteRange> lost_ranges_;
+  bool needs_base_grants_ = false;
+  std::map<BaseId, BaseGrant> base_grants_;  // By their last base.
   std::map<uint32_t, Entry> layouts_;
   uint64_t request_count_ = 0;
   std::vector<Waiter> waiters_;

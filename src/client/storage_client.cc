@@ -386,8 +386,9 @@ void StorageClient::SendRead(const Address& address, const PendingRequest& pendi
 void StorageClient::SendChunkRead(const Address& address, const PendingRequest& pending, Attempt attempt) {
   const StorageRequest& request = pending.request;
   const ObjectTarget& target = request.target;
-  const ReadChunkRequest message{target.disk, request.chunk,  target.object.file, target.capability,
-                                 request.tag, request.offset, request.length,     target.is_relayed};
+  const ReadChunkRequest message{
+      target.disk,    request.chunk,  target.object.file, target.capability,        request.tag,
+      request.offset, request.length, target.is_relayed,  /*accepts_damage=*/false, request.base_grant};
   const Lane lane = request.length < kMinStripeUnit ? Lane::kControl : Lane::kData;
   const auto inspection = std::make_shared<ReadInspection>();
   HedgingPolicy& policy = GetHedgingPolicy(request);

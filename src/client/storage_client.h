@@ -13,6 +13,7 @@
 #include "client/replica_selector.h"
 #include "client/request_pacer.h"
 #include "client/shard_prober.h"
+#include "protocol/base_grant.h"
 #include "protocol/link_messages.h"
 #include "scheduler/note_tracker.h"
 
@@ -75,6 +76,7 @@ struct StorageRequest {
   ChunkId chunk;
   // The bytes will get new checksums, so ChunkReader must notice a bit that flips while it holds them.
   bool will_be_stored = false;
+  BaseGrant base_grant;
 };
 
 struct StorageReply {

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "client/live_read.h"
 #include "common/backoff.h"
 #include "protocol/migration.h"
 #include "protocol/retirement.h"
@@ -51,6 +52,8 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
         request_(std::move(request)),
         range_{request_.offset, request_.offset + request_.length},
         base_(std::move(base)),
+        base_grant_(base_ ? layouts_.FindBaseGrant(base_->base().id) : std::nullopt),
+        is_base_read_by_server_(base_ && !base_grant_ && !base_->MapFileRange(range_).empty()),
         generation_(layouts_.generation()),
         layout_request_count_(layouts_.request_count()),
         done_(std::move(done)) {}
@@ -70,7 +73,7 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
       group_reply_ = StorageReply{.unwritten_ranges = {range_}};
     } else {
       access_.file->base_lease.RecordMiss(access_.handle, range_);
-      ReadGroup();
+      if (!is_base_read_by_server_) ReadGroup();
     }
     ReadBase();
   }
@@ -95,12 +98,40 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
       Advance();
     };
     if (!base_) return context_.PostResult<std::vector<BaseData>>(std::move(handle_data), {});
+    if (is_base_read_by_server_) return ReadBaseByServer(std::move(handle_data));
+    StorageRequest request = request_;
+    request.base_grant = base_grant_.value_or(BaseGrant());
     // The base may have lost bytes that a later write has replaced.
     is_base_read_exact_ = group_reply_.has_value();
     base_ticket_ = context_.bases.Read(
         base_,
         group_reply_ ? std::span<const ByteRange>(group_reply_->unwritten_ranges) : std::span(&range_, 1),
-        request_, std::move(handle_data));
+        request, std::move(handle_data));
+  }
+
+  // The server omits what the group has. The group is read afterwards, when it has at least as much.
+  void ReadBaseByServer(Callback<std::vector<BaseData>> done) {
+    is_base_read_exact_ = true;
+    ReadLiveBytes(
+        context_,
+        {.capability = request_.target.capability,
+         .read_id = context_.executor.GenerateRandom(),
+         .segment = request_.target.object.segment,
+         .base = base_->base().id,
+         .range = {range_.begin, std::min(range_.end, base_->base().end)}},
+        failure_count_, [this] { return done_ && !request_.deadline.HasPassed(context_.executor.GetTime()); },
+        std::move(done));
+  }
+
+  // True if the server has omitted bytes that the group lacks too, as after a truncation that it knows of.
+  bool LacksBaseData() const {
+    uint64_t byte_count = 0;
+    for (const ByteRange range : group_reply_->unwritten_ranges) {
+      for (const ChunkExtent& extent : base_->MapFileRange(range)) byte_count += extent.length;
+    }
+    for (const BaseData& part : ClipBaseData(**base_data_, group_reply_->unwritten_ranges))
+      byte_count -= part.data.size();
+    return byte_count != 0;
   }
 
   // Only a base that is still in the layout afterwards has lost data.
@@ -182,6 +213,7 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
 
   void Advance() {
     if (!group_reply_) {
+      if (group_request_id_ == 0) ReadGroup();
       const Duration wait = context_.executor.GetTime() - start_time_;
       return RunAfter(kGroupWait - std::min(wait, kGroupWait), &UnitRead::CheckWhetherGroupIsEmpty);
     }
@@ -191,6 +223,8 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
       Finish(MakeError(ErrorCode::kCorrupt,
                        "group {} may have lost a write to offset {} of file {} that followed its migration",
                        request_.target.object.group, range_.begin, request_.target.object.file));
+    } else if (is_base_read_by_server_ && base_data_ && base_data_->has_value() && LacksBaseData()) {
+      Finish(MakeError(ErrorCode::kStaleGeneration, "the base has been truncated"));
     } else if (base_data_ && base_data_->has_value()) {
       Finish(MergeBaseData(range_, std::move(*group_reply_), **base_data_,
                            !base_ || base_->base().has_exact_holes));
@@ -220,6 +254,8 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
   const ByteRange range_;
   const TimePoint start_time_ = context_.executor.GetTime();
   const std::shared_ptr<const BaseMap> base_;
+  const std::optional<BaseGrant> base_grant_;
+  const bool is_base_read_by_server_;
   const uint64_t generation_;            // Of the file, at the start.
   const uint64_t layout_request_count_;  // At the start.
   StorageCallback done_;                 // Null once the read has ended.

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "common/parse.h"
+#include "metadata/bases.h"
 #include "metadata/cluster_state.h"
 #include "metadata/operations.h"
 #include "metadata/paths.h"
@@ -37,6 +38,8 @@ Result<void> ChangeOwner(Operation& operation, Inode& inode, uint32_t uid, uint3
       FAIRFS_RETURN_IF_ERROR(CheckGroupIdVerified(credentials, attributes.gid, attributes.mode));
     ClearSetIdBits(credentials, inode);
   }
+  if (uid != attributes.uid && attributes.type == FileType::kRegular)
+    inode.last_base_of_former_owner = GetLastBaseId(operation.transaction);
   const QuotaLimits limits = credentials.uid == 0 ? QuotaLimits::kIgnore : QuotaLimits::kEnforce;
   return ChangeChargedInode(operation.transaction, inode, limits, [&] {
     attributes.uid = uid;

@@ -50,6 +50,21 @@ void LogUnmigratedHeader(Transaction& transaction, const Inode& inode) {
   transaction.Put(std::move(key), record);
 }
 
+std::vector<BaseGrant> ListBaseGrants(Transaction& transaction, const Inode& inode, uint32_t uid,
+                                      std::span<const SegmentLayout> layouts) {
+  // An attempt reads its data after it has got its id. An owner can give itself any permission.
+  const BaseId last_excluded =
+      uid == inode.attributes.uid ? inode.last_base_of_former_owner : GetLastBaseId(transaction);
+  std::vector<BaseGrant> grants{{BaseId{last_excluded.value + 1}, BaseId{UINT64_MAX}}};
+  for (const SegmentLayout& layout : layouts) {
+    for (const BaseRecord& base : layout.bases.bases) {
+      if (base.id <= last_excluded && IsFullyRetired(base) && CountTruncatedBytes(base) == 0)
+        grants.push_back({base.id, base.id});
+    }
+  }
+  return grants;
+}
+
 bool HasHeavilyTruncatedBase(const SegmentLayout& layout) {
   return std::ranges::any_of(layout.bases.bases, [](const BaseRecord& base) {
     return CanBeRewritten(base) && IsHeavilyTruncated(base);

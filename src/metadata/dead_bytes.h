@@ -5,6 +5,7 @@
 #include <span>
 
 #include "metadata/operation.h"
+#include "protocol/base_grant.h"
 
 namespace fairfs {
 
@@ -15,6 +16,11 @@ void AccountForTruncatedBases(Transaction& transaction, Inode& inode, std::span<
 // A disk takes a short first segment that has never migrated for a small file, and leaves it on flash. Call
 // this when the last writer has closed `inode`, so that BaseRewriter encodes that segment of a migrated file.
 void LogUnmigratedHeader(Transaction& transaction, const Inode& inode);
+
+// Returns unsigned grants for the bases that have only bytes which `uid`, a reader of the file, may read now,
+// or will be or has been allowed to read. Of the present bases, it considers those of `layouts`.
+std::vector<BaseGrant> ListBaseGrants(Transaction& transaction, const Inode& inode, uint32_t uid,
+                                      std::span<const SegmentLayout> layouts);
 
 // True if `layout` has a base that is worth encoding again for its space.
 bool HasHeavilyTruncatedBase(const SegmentLayout& layout);

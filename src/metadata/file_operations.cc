@@ -27,10 +27,22 @@ namespace {
 constexpr uint32_t kOpenReplySegmentCount = 3;
 constexpr uint32_t kMaxWritersForOpenLayouts = 16;
 
+std::optional<std::vector<BaseGrant>> BuildBaseGrants(Operation& operation, const Inode& inode,
+                                                      const HandleRecord& handle,
+                                                      std::span<const SegmentLayout> layouts) {
+  if (operation.peer.IsTrusted()) return std::nullopt;
+  if (!handle.is_readable || !operation.sign_grant) return std::vector<BaseGrant>();
+  const uint32_t uid = operation.credentials().uid;
+  std::vector<BaseGrant> grants = ListBaseGrants(operation.transaction, inode, uid, layouts);
+  for (BaseGrant& grant : grants) operation.sign_grant(inode.GetId(), uid, grant);
+  return grants;
+}
+
 // The capability grants what `handle` does.
 FileView BuildView(Operation& operation, const Inode& inode, const HandleRecord& handle,
                    std::vector<SegmentLayout> segments) {
   for (SegmentLayout& layout : segments) PrepareLayout(operation, inode, layout);
+  std::optional<std::vector<BaseGrant>> base_grants = BuildBaseGrants(operation, inode, handle, segments);
   return FileView{
       .attributes = inode.GetAttributes(),
       .generation = inode.generation,
@@ -41,7 +53,8 @@ FileView BuildView(Operation& operation, const Inode& inode, const HandleRecord&
       .zero_truncation_count = inode.zero_truncation_count,
       .lost_ranges = inode.lost_ranges,
       .append_floor = inode.append_floor,
-      .has_tentative_append = inode.HasTentativeAppend()};
+      .has_tentative_append = inode.HasTentativeAppend(),
+      .base_grants = std::move(base_grants)};
 }
 
 // Whether a leader has issued `capability` to the caller for a handle of `file`, and it has not expired.

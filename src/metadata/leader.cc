@@ -300,7 +300,8 @@ void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request, TimePoint no
                       options_.sign_capability,
                       request->credentials,
                       request->path_checkpoints,
-                      jobs_};
+                      jobs_,
+                      options_.sign_grant};
   operation.clock_offset = report_clock_.GetOffset();
   operation.may_wait = now - request->arrival_time < kMaxBlockedTime;
   leases_.BeginRequest(route.scope, request->context.id);

@@ -4,6 +4,7 @@
 #include <functional>
 #include <vector>
 
+#include "protocol/base_grant.h"
 #include "protocol/capability.h"
 #include "rpc/transport.h"
 
@@ -11,6 +12,7 @@ namespace fairfs {
 
 // Fills in the signature of a capability.
 using CapabilitySigner = std::function<void(Capability&)>;
+using GrantSigner = std::function<void(FileId file, uint32_t uid, BaseGrant&)>;
 
 // Runs VerifyGroups (security/munge.h) in the background.
 using GroupLookup = std::function<void(uint32_t uid, const std::vector<uint32_t>& claimed_groups,
@@ -23,6 +25,7 @@ struct MetadataOptions {
   bool is_placement_load_aware = true;
   bool has_planner_thread = false;   // False in virtual time, where results must not depend on real time.
   CapabilitySigner sign_capability;  // Optional.
+  GrantSigner sign_grant;            // Optional.
   // If false, Peer::uid of a key holder is meaningless, so a mount cannot be told from an administrator.
   bool are_peers_authenticated = false;
   // Optional. Runs once if the server stops because its store is damaged or belongs to another log.

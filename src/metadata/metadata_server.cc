@@ -55,6 +55,7 @@ Result<void> RunMetadataServer(const ClusterConfig& config, uint32_t index) {
        .is_placement_load_aware = config.scheduler.use_load_aware_placement,
        .has_planner_thread = true,
        .sign_capability = [&](Capability& capability) { identity->capability_key.Sign(capability); },
+       .sign_grant = std::bind_front(&CapabilityKey::SignGrant, &identity->capability_key),
        .are_peers_authenticated = config.security.is_enabled(),
        .on_failure =
            [&](const Error& error) {

@@ -104,6 +104,20 @@ Result<ClaimedSegment> MigrationTable::Execute(Operation& operation, const Claim
       .exact_size = inode->IsSizeExact() ? std::optional(inode->attributes.size) : std::nullopt};
 }
 
+Result<ClaimedSegment> MigrationTable::Execute(Operation& operation, const DescribeSegmentRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation));
+  const auto [file, index] = request.segment;
+  const Result<Inode> inode = LoadInode(operation.transaction, file);
+  if (!inode) return MakeError(ErrorCode::kNotFound, "file {} does not exist", file);
+  FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
+  FAIRFS_RETURN_IF_ERROR(WaitForAudit(operation, *inode));
+  std::optional<SegmentLayout> layout = LoadSegment(operation.transaction, *inode, index);
+  if (!layout) return MakeError(ErrorCode::kNotFound, "file {} has no segment {}", file, index);
+  PrepareLayout(operation, *inode, *layout);
+  return ClaimedSegment{
+      .layout = std::move(*layout), .generation = inode->generation, .segment_size = inode->segment_size};
+}
+
 Result<RenewClaimReply> MigrationTable::Execute(Operation& operation, const RenewClaimRequest& request) {
   FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation));
   std::ignore = TakeClaim(request.claim);

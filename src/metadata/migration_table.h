@@ -7,6 +7,7 @@
 #include "metadata/operation.h"
 #include "metadata/segment_share_cache.h"
 #include "protocol/backlog_messages.h"
+#include "protocol/live_read_messages.h"
 
 namespace fairfs {
 
@@ -19,6 +20,7 @@ class MigrationTable {
   Result<ClaimedSegment> Execute(Operation& operation, const ClaimSegmentRequest& request);
   Result<RenewClaimReply> Execute(Operation& operation, const RenewClaimRequest& request);
   Result<EmptyReply> Execute(Operation& operation, const ReleaseClaimRequest& request);
+  static Result<ClaimedSegment> Execute(Operation& operation, const DescribeSegmentRequest& request);
 
   Result<DescribeObjectsReply> DescribeObjects(const DescribeObjectsRequest& request);
   Result<MigrationLimits> DivideLimits(const GetMigrationLimitsRequest& request);

@@ -30,6 +30,7 @@ struct Operation {
   const CallerCredentials& caller;
   std::vector<PathCheckpoint>& path_checkpoints;  // They last for all executions of the request.
   const JobRegistry& jobs;
+  const GrantSigner& sign_grant;
   Duration clock_offset{};  // Added to a wall time, it gives the time on the ReportClock.
 
   // Set with a failure: the request is executed again once this file's truncation or move is complete.

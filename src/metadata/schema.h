@@ -196,6 +196,8 @@ struct Inode {
   uint64_t truncated_base_bytes = 0;  // Its bases store them past their ends, so its quotas count them too.
   bool has_truncation_history = false;
   JobId successor_job;  // Replaces `writer_job` once that is removed. Zero if it was not registered.
+  BaseId
+      last_base_of_former_owner;  // The highest id that had been issued when `attributes.uid` last changed.
 
   // A restore may have lost its bases.
   bool MayHaveEvictions() const { return has_bases || !lost_generations.empty(); }

@@ -1,6 +1,7 @@
 #include "migration/migration_worker.h"
 
 #include "migration/backlog.h"
+#include "migration/live_read_service.h"
 
 namespace fairfs {
 namespace {
@@ -38,6 +39,10 @@ class Worker final : public MigrationWorker {
         context_.executor().ScheduleAfter(kMaxReplyDelay, [this, &command] { SendReply(command); });
   }
 
+  void ReadLiveBytes(const ReadLiveBytesRequest& request, ReplyCallback<ReadLiveBytesRequest> done) override {
+    live_reads_.HandleRequest(request, std::move(done));
+  }
+
  private:
   using CommandKey = std::pair<SegmentId, uint64_t>;
 
@@ -73,6 +78,7 @@ class Worker final : public MigrationWorker {
 
   WorkerContext context_;
   Backlog backlog_{context_};
+  LiveReadService live_reads_{context_};
   std::map<CommandKey, Command> commands_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "common/executor.h"
 #include "migration/migration_options.h"
+#include "protocol/live_read_messages.h"
 
 namespace fairfs {
 
@@ -18,6 +19,9 @@ class MigrationWorker {
 
   // The caller has checked the capability.
   virtual void MigrateSegment(const MigrateSegmentRequest& request, Callback<MigrateSegmentReply> done) = 0;
+  // The caller has checked the capability.
+  virtual void ReadLiveBytes(const ReadLiveBytesRequest& request,
+                             ReplyCallback<ReadLiveBytesRequest> done) = 0;
 };
 
 }  // namespace fairfs

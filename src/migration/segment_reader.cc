@@ -267,6 +267,38 @@ Coroutine SegmentReader::ReadPiece(std::vector<ChunkExtent> extents, Callback<Co
   context_.Compute<CodedPiece>([parts = std::move(parts)] { return parts.Assemble(); }, std::move(done));
 }
 
+Coroutine SegmentReader::ReadLiveBytes(BaseId base_id, ByteRange range,
+                                       Callback<std::vector<BaseData>> done) {
+  const SegmentLayout& layout = stripes_.layout();
+  const BaseRecord* base = FindBase(layout.bases, range.begin);
+  if (base == nullptr || base->id != base_id) {
+    co_return done(MakeError(ErrorCode::kStaleGeneration, "base {} does not hold offset {} of file {}",
+                             base_id, range.begin, file_));
+  }
+  if (range.begin / layout.stripe_unit != (range.end - 1) / layout.stripe_unit) {
+    co_return done(MakeError(ErrorCode::kInvalidArgument, "range [{}, {}) exceeds a stripe unit of {} bytes",
+                             range.begin, range.end, layout.stripe_unit));
+  }
+  PieceParts parts;
+  if (IsRetired(layout.bases, stripes_.GetGroup(range.begin), range.begin)) {
+    parts.unwritten_ranges = {range};
+  } else {
+    const Result<void> result =
+        co_await AwaitCallback<void>([&](auto resume) { ReadUnit(range, parts, std::move(resume)); });
+    if (!result) co_return done(ForwardError(result));
+    parts.replies.clear();
+  }
+  const std::shared_ptr<const BaseMap>& map = bases_.at(base - layout.bases.bases.data());
+  std::erase_if(parts.unwritten_ranges, [&](ByteRange part) { return map->MapFileRange(part).empty(); });
+  if (HasDoubtfulUnit(context_.map(), layout, *base, parts.unwritten_ranges)) {
+    co_return done(
+        MakeError(ErrorCode::kCorrupt,
+                  "group {} may have lost a write to offset {} of file {} that followed its migration",
+                  stripes_.GetGroup(range.begin), range.begin, file_));
+  }
+  context_.client().bases.Read(map, parts.unwritten_ranges, BuildRead(range), std::move(done));
+}
+
 void SegmentReader::ReadUnit(ByteRange range, PieceParts& parts, Callback<void> done) {
   context_.client().storage.Submit(
       BuildRead(range),

@@ -29,6 +29,9 @@ class SegmentReader {
   // Reads consecutive `extents` of a data chunk. No bit that flips after a server has sent it gets a valid
   // checksum.
   Coroutine ReadPiece(std::vector<ChunkExtent> extents, Callback<CodedPiece> done);
+  // Reads the bytes of `base` in `range` that no truncation or write has replaced. Fails with
+  // kStaleGeneration if the layout lacks `base`.
+  Coroutine ReadLiveBytes(BaseId base, ByteRange range, Callback<std::vector<BaseData>> done);
 
   JobResources& job_resources() { return *job_resources_; }
   // True if all of the segment's data is in groups of flash drives.

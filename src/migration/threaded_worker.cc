@@ -8,6 +8,14 @@ namespace {
 // Each encodes over 1 GB/s, so together they keep up with the worker's loop.
 constexpr size_t kThreadCount = 3;
 
+template <typename T>
+Callback<T> ForwardToLoop(EventLoop& loop, Callback<T> done) {
+  return [&loop, done = std::move(done)](Result<T> result) mutable {
+    loop.PostFromAnyThread(
+        [done = std::move(done), result = std::move(result)]() mutable { done(std::move(result)); });
+  };
+}
+
 }  // namespace
 
 ThreadedWorker::ThreadedWorker(EventLoop& loop, const TransportOptions& transport_options,
@@ -25,11 +33,17 @@ ThreadedWorker::ThreadedWorker(EventLoop& loop, const TransportOptions& transpor
 
 void ThreadedWorker::MigrateSegment(EventLoop& caller_loop, const MigrateSegmentRequest& request,
                                     Callback<MigrateSegmentReply> done) {
-  auto reply = [&caller_loop, done = std::move(done)](Result<MigrateSegmentReply> result) mutable {
-    caller_loop.PostFromAnyThread([done = std::move(done), result]() mutable { done(std::move(result)); });
-  };
+  loop_.PostFromAnyThread(
+      [this, request, reply = ForwardToLoop<MigrateSegmentReply>(caller_loop, std::move(done))]() mutable {
+        worker_->MigrateSegment(request, std::move(reply));
+      });
+}
+
+void ThreadedWorker::ReadLiveBytes(EventLoop& caller_loop, const ReadLiveBytesRequest& request,
+                                   ReplyCallback<ReadLiveBytesRequest> done) {
+  auto reply = ForwardToLoop<WithPayload<ReadLiveBytesReply>>(caller_loop, std::move(done));
   loop_.PostFromAnyThread([this, request, reply = std::move(reply)]() mutable {
-    worker_->MigrateSegment(request, std::move(reply));
+    worker_->ReadLiveBytes(request, std::move(reply));
   });
 }
 

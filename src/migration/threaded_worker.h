@@ -17,6 +17,9 @@ class ThreadedWorker {
   // Thread-safe. `done` runs on `caller_loop`, which must exist while `loop` runs.
   void MigrateSegment(EventLoop& caller_loop, const MigrateSegmentRequest& request,
                       Callback<MigrateSegmentReply> done);
+  // As MigrateSegment.
+  void ReadLiveBytes(EventLoop& caller_loop, const ReadLiveBytesRequest& request,
+                     ReplyCallback<ReadLiveBytesRequest> done);
 
  private:
   EventLoop& loop_;

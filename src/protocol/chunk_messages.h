@@ -1,6 +1,7 @@
 // Messages about the chunks on one disk of a storage server. Types 180 to 199.
 #pragma once
 
+#include "protocol/base_grant.h"
 #include "protocol/capability.h"
 #include "protocol/cluster_map.h"
 #include "protocol/layout.h"
@@ -85,6 +86,7 @@ struct ReadChunkRequest {
   uint32_t length = 0;
   bool is_relayed = false;      // As in ObjectTarget.
   bool accepts_damage = false;  // The reply lists damaged blocks instead of failing.
+  BaseGrant grant;              // An ordinary user needs one that covers the chunk's base.
 };
 
 inline constexpr Duration kMaxHintLeadTime = 2s;

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "protocol/base_grant.h"
 #include "protocol/capability.h"
 #include "protocol/clock_reading.h"
 #include "protocol/layout.h"
@@ -43,7 +44,8 @@ struct FileView {
   std::vector<ByteRange> lost_ranges;
   // An append in flight may have chosen any offset from this one on, whatever has extended the file since.
   std::optional<uint64_t> append_floor;
-  bool has_tentative_append = false;  // See LocateAppendRequest.
+  bool has_tentative_append = false;                  // See LocateAppendRequest.
+  std::optional<std::vector<BaseGrant>> base_grants;  // Absent if the peer needs none.
 };
 
 struct OpenReply {

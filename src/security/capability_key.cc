@@ -10,7 +10,26 @@ std::string EncodeWithoutSignature(Capability capability) {
   return Encode(capability);
 }
 
+// Its length differs from a capability's, so neither's signature is valid for the other.
+std::string EncodeGrant(FileId file, uint32_t uid, const BaseGrant& grant) {
+  return fmt::format("base grant {:020} {:010} {:020} {:020}", file.value, uid, grant.first.value,
+                     grant.last.value);
+}
+
 }  // namespace
+
+void CapabilityKey::SignGrant(FileId file, uint32_t uid, BaseGrant& grant) const {
+  if (key_) grant.signature = ComputeMac(*key_, EncodeGrant(file, uid, grant));
+}
+
+Result<void> CapabilityKey::CheckGrant(const Peer& peer, const BaseGrant& grant, FileId file,
+                                       BaseId base) const {
+  if (peer.IsTrusted()) return {};
+  if (key_ && grant.Covers(base) && VerifyMac(*key_, EncodeGrant(file, peer.uid, grant), grant.signature))
+    return {};
+  return MakeError(ErrorCode::kPermissionDenied, "uid {} has no valid grant for base {} of file {}", peer.uid,
+                   base, file);
+}
 
 void CapabilityKey::Sign(Capability& capability) const {
   if (key_) capability.signature = ComputeMac(*key_, EncodeWithoutSignature(capability));

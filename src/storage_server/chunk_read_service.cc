@@ -54,7 +54,9 @@ ChunkReadService::ChunkReadService(Executor& executor, Transport& transport, Dis
       find_disk_(std::move(find_disk)) {
   dispatcher.RegisterWithPayload<ReadChunkRequest>(
       [this](const Peer& peer, const ReadChunkRequest& request, const Buffer&, auto done) {
-        const Result<void> allowed = CheckAccess(peer, request.capability, request.file, request.tag.job);
+        Result<void> allowed = CheckAccess(peer, request.capability, request.file, request.tag.job);
+        if (allowed)
+          allowed = capability_key_.CheckGrant(peer, request.grant, request.file, request.chunk.base);
         if (!allowed) return done(ForwardError(allowed));
         request.is_relayed ? RelayRead(request, std::move(done)) : ReadChunk(request, std::move(done));
       });

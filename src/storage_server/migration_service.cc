@@ -53,7 +53,7 @@ InspectDiskReply InspectDisk(const DiskContext& disk, InspectDiskRequest request
 
 void RegisterMigrationHandlers(Executor& executor, Dispatcher& dispatcher,
                                const CapabilityKey& capability_key, ChunkService::DiskFinder find_disk,
-                               SegmentMigrator migrate_segment) {
+                               SegmentMigrator migrate_segment, LiveBytesReader read_live_bytes) {
   dispatcher.Register<InspectDiskRequest>(
       [&executor, find_disk = std::move(find_disk)](const Peer&, InspectDiskRequest request, auto done) {
         const Result<ServedDisk*> disk = find_disk(request.disk);
@@ -64,6 +64,15 @@ void RegisterMigrationHandlers(Executor& executor, Dispatcher& dispatcher,
         }
         done(InspectDisk((*disk)->replicas()->context(), std::move(request), executor.GetTime()));
       });
+  if (read_live_bytes) {
+    dispatcher.RegisterWithPayload<ReadLiveBytesRequest>(
+        [&executor, &capability_key, read_live_bytes = std::move(read_live_bytes)](
+            const Peer& peer, const ReadLiveBytesRequest& request, const Buffer&, auto done) {
+          const Result<void> allowed = capability_key.CheckAccess(
+              peer, request.capability, {request.capability.file, FileAccess::kRead}, executor.GetWallTime());
+          allowed ? read_live_bytes(request, std::move(done)) : done(ForwardError(allowed));
+        });
+  }
   if (!migrate_segment) return;
   dispatcher.Register<MigrateSegmentRequest>(
       [&executor, &capability_key, migrate_segment = std::move(migrate_segment)](

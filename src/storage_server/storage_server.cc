@@ -105,6 +105,8 @@ class StorageServer {
          .on_replaced_metadata = std::bind_front(&StorageServer::HandleReplacedMetadata, this),
          .migrate_segment =
              std::bind_front(&ThreadedWorker::MigrateSegment, &migration_worker_, std::ref(loop)),
+         .read_live_bytes =
+             std::bind_front(&ThreadedWorker::ReadLiveBytes, &migration_worker_, std::ref(loop)),
          .paces_writes = config_.migration.is_automatic,
          .map_source = index == 0 ? std::nullopt : std::optional(server_.GetShardAddress(0)),
          .link = link_,

@@ -126,7 +126,7 @@ StorageShard::StorageShard(Executor& executor, Transport& transport, ShardOption
   RegisterDiskHandlers();
   RegisterMigrationHandlers(
       executor_, dispatcher_, options_.capability_key, [this](DiskId id) { return FindDisk(id); },
-      options_.migrate_segment);
+      options_.migrate_segment, options_.read_live_bytes);
 }
 
 ServedDisk& StorageShard::AddDisk(ShardDisk disk) {

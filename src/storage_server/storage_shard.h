@@ -30,6 +30,7 @@ struct ShardOptions {
   // them.
   std::function<void(const std::vector<Address>& metadata_addresses)> on_replaced_metadata;
   SegmentMigrator migrate_segment;    // May be null.
+  LiveBytesReader read_live_bytes;    // May be null.
   bool paces_writes = false;          // See WritePacer. It needs automatic migration.
   std::optional<Address> map_source;  // See MapFetcher.
   // All shards of a server have the same. Those on different threads also need `post_from_any_thread`.

@@ -18,9 +18,9 @@ class MigratedFileFixture : public testing::Test {
 
   // No fault stops its process.
   struct User {
-    User(SimulatedCluster& cluster, const std::string& name)
+    User(SimulatedCluster& cluster, const std::string& name, const Peer& identity = {.is_server = true})
         : executor(cluster.scheduler(), name),
-          transport(cluster.network().CreateTransport(executor, name, {.is_server = true})),
+          transport(cluster.network().CreateTransport(executor, name, identity)),
           core(executor, *transport, {{"metadata0:1", "metadata1:1", "metadata2:1"}, kLongTimeout}) {}
 
     ProcessExecutor executor;
@@ -43,6 +43,7 @@ class MigratedFileFixture : public testing::Test {
     options.flash.size = 64 * kMiB;
     options.erasure_code = code;
     options.expiry_interval = expiry_interval_;
+    options.capability_key = capability_key_;
     options.migration = MigrationOptions{.config = {.is_automatic = is_migration_automatic_},
                                          .geometry = {128 * kKiB, 4 * kKiB, 512 * kKiB}};
     cluster_ = CreateCluster(seed, options, PlantedBug::kNone);
@@ -183,6 +184,7 @@ class MigratedFileFixture : public testing::Test {
   std::deque<User> users_;
   std::optional<MessageType> dropped_type_;
   std::optional<Duration> expiry_interval_;  // For StartCluster.
+  CapabilityKey capability_key_;             // For StartCluster.
   bool is_migration_automatic_ = false;      // For StartCluster.
 
  private:

@@ -69,7 +69,8 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterOptions& options)
                options.max_clock_drift,
                options.migration,
                options.scrub_period,
-               options.expiry_interval},
+               options.expiry_interval,
+               options.capability_key},
       admin_executor_(scheduler_, "admin"),
       admin_transport_(network_.CreateTransport(admin_executor_, "admin", {.is_server = true})),
       leader_client_(*admin_transport_, context_.metadata_addresses) {

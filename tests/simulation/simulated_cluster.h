@@ -30,6 +30,7 @@ struct ClusterOptions {
   std::optional<MigrationOptions> migration;  // See SimulationContext. Each host adds its identity.
   std::optional<Duration> scrub_period;
   std::optional<Duration> expiry_interval;  // See MetadataOptions.
+  CapabilityKey capability_key;             // Peers without the cluster key need one.
 };
 
 // The methods that wait advance virtual time, so they must not be called from a task.

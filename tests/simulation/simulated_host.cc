@@ -68,6 +68,7 @@ void StorageHost::StartComponents() {
   options.failure_domain = failure_domain_;
   options.address = GetAddress();
   options.metadata_addresses = context().metadata_addresses;
+  options.capability_key = context().capability_key;
   options.disk.store = store_options_;
   options.disk.min_cell_size = kCellAlignment;
   if (std::optional<MigrationOptions> migration = context().migration) {
@@ -77,6 +78,7 @@ void StorageHost::StartComponents() {
     migration->metadata_addresses = context().metadata_addresses;
     components_->worker = MigrationWorker::Create(executor(), transport(), std::move(*migration));
     options.migrate_segment = std::bind_front(&MigrationWorker::MigrateSegment, components_->worker.get());
+    options.read_live_bytes = std::bind_front(&MigrationWorker::ReadLiveBytes, components_->worker.get());
   }
   options.disk.scrub_period = context().scrub_period.value_or(options.disk.scrub_period);
   components_->shard.emplace(executor(), transport(), std::move(options), std::vector<ShardDisk>());
@@ -159,6 +161,8 @@ void MetadataHost::StartComponents() {
   components_->log.options().delay = context().scheduler.random().DrawDuration(100us, 10ms);
   components_->log.options().loss_probability = log_loss_probability_;
   MetadataOptions options{.addresses = context().metadata_addresses, .index = index_};
+  options.sign_capability = std::bind_front(&CapabilityKey::Sign, context().capability_key);
+  options.sign_grant = std::bind_front(&CapabilityKey::SignGrant, context().capability_key);
   options.expiry_interval = context().expiry_interval.value_or(options.expiry_interval);
   components_->service.emplace(executor(), transport(), components_->log, components_->store, options);
   FAIRFS_CHECK(components_->service->Start());

@@ -5,6 +5,7 @@
 #include "fakes/memory_store.h"
 #include "migration/migration_options.h"
 #include "protocol/cluster_messages.h"
+#include "security/capability_key.h"
 #include "simulation/simulated_disk.h"
 #include "simulation/simulated_network.h"
 #include "store/store.h"
@@ -22,6 +23,7 @@ struct SimulationContext {
   std::optional<MigrationOptions> migration;  // Without it, storage servers run no worker.
   std::optional<Duration> scrub_period;
   std::optional<Duration> expiry_interval;  // See MetadataOptions.
+  CapabilityKey capability_key;
 };
 
 // The methods must not be called from a task of the host's own process. Each has no effect if the host is
