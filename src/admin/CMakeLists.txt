@@ -1,4 +1,4 @@
-fairfs_add_component(admin DEPENDS fairfs_client fairfs_cluster fairfs_replication fairfs_security
+fairfs_add_component(admin DEPENDS fairfs_client fairfs_cluster fairfs_migration fairfs_replication fairfs_security
   SERVER_SOURCES dashboard.cc http_server.cc metrics.cc monitor.cc
   SERVER_DEPENDS prometheus-cpp::core PkgConfig::microhttpd)
 if(FAIRFS_PORTABLE)

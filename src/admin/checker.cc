@@ -7,13 +7,16 @@
 #include "admin/chunk_checker.h"
 #include "admin/group_contents.h"
 #include "admin/health.h"
+#include "replication/peer_messages.h"
 
 namespace fairfs {
 namespace {
 
 constexpr Duration kConnectTimeout = 15s;  // For the first request to the leader.
-// Longer than a write may be durable on one member only.
+// For the repairs that reads have started, which are no writes of the primary.
 constexpr Duration kSettleTime = 3s;
+constexpr Duration kCommitTimeout = 60s;  // For the writes of all groups.
+constexpr Duration kCommitQueryTimeout = 5s;
 constexpr Duration kScrubTimeout = 10min;
 constexpr int kMaxListFailureCount = 10;
 constexpr Duration kDiskRetryTimeout = 30s;  // Longer than the restart of a server.
@@ -77,7 +80,8 @@ class Checker {
       }
     }
     if (!differences.empty()) std::this_thread::sleep_for(kSettleTime);
-    for (const auto& [group, earlier] : differences) ConfirmDifferences(group, earlier);
+    const TimePoint commit_deadline = std::chrono::steady_clock::now() + kCommitTimeout;
+    for (const auto& [group, earlier] : differences) ConfirmDifferences(group, earlier, commit_deadline);
     ScrubObjects(objects_by_disk);
     for (int count = 0; count < kMaxRecheckCount && !unverified_objects_.empty(); ++count) {
       if (!RecheckObjects()) break;
@@ -140,13 +144,39 @@ class Checker {
     return !attributes && attributes.error().code == ErrorCode::kStaleHandle;
   }
 
-  void ConfirmDifferences(GroupId id, const Copies& earlier) {
+  // Waits until all members have the changes that were in progress at the call. Returns false if they lack
+  // some at `deadline`. The activation of a later epoch completes those of the earlier ones.
+  Result<bool> WaitForCommits(GroupId id, TimePoint deadline) {
+    std::optional<std::pair<Epoch, uint64_t>> barrier;
+    for (;; RefreshMap()) {
+      const GroupInfo& group = map_.groups[id.value];
+      const DiskId primary = group.members.front().disk;
+      const GetCommitProgressRequest request{{primary, id, group.epoch}};
+      const Result<CommitProgress> progress =
+          client_
+              .CallShards<GetCommitProgressRequest>({{map_.disks[primary.value].address, request}},
+                                                    kCommitQueryTimeout)
+              .front();
+      if (progress && !barrier) barrier.emplace(group.epoch, progress->next_sequence);
+      if (progress && std::pair(group.epoch, progress->committed_below) >= *barrier) return true;
+      if (std::chrono::steady_clock::now() >= deadline)
+        return progress ? Result<bool>(false) : ForwardError(progress);
+    }
+  }
+
+  // Copies that are the same before and after the commit of all writes in progress differ for good.
+  void ConfirmDifferences(GroupId id, const Copies& earlier, TimePoint commit_deadline) {
+    const Result<bool> has_committed = WaitForCommits(id, commit_deadline);
+    if (!has_committed) {
+      return report_.problems.push_back(
+          fmt::format("cannot compare the copies of group {}: {}", id, has_committed.error().message));
+    }
     const Copies current = ListCopies(id);
     const GroupInfo& group = map_.groups[id.value];
     for (const auto& [object, copies] : current) {
       const auto before = earlier.find(object);
       if (before == earlier.end() || AreEqual(group, copies)) continue;
-      if (copies != before->second) {
+      if (copies != before->second || !*has_committed) {
         ++report_.changing_object_count;
         continue;
       }

@@ -20,11 +20,16 @@ class CheckerTest : public testing::Test {
   CheckerTest() {
     dispatcher_.Register<GetClusterStatusRequest>(
         [this](const Peer&, const auto&, auto done) { done(ClusterStatus{.map = map_}); });
-    dispatcher_.Register<ListObjectsRequest>([](const Peer&, const ListObjectsRequest& request, auto done) {
-      ListObjectsReply reply;
-      if (request.first <= kObject) reply.objects.push_back({.object = kObject, .data_bytes = kObjectSize});
-      done(std::move(reply));
-    });
+    dispatcher_.Register<ListObjectsRequest>(
+        [this](const Peer&, const ListObjectsRequest& request, auto done) {
+          ListObjectsReply reply;
+          const uint64_t digest = request.disk == DiskId{0} ? primary_digest_ : secondary_digest_;
+          if (request.first <= kObject)
+            reply.objects.push_back({.object = kObject, .data_bytes = kObjectSize, .digest = digest});
+          done(std::move(reply));
+        });
+    dispatcher_.Register<GetCommitProgressRequest>(
+        [this](const Peer&, const auto&, auto done) { done(AdvanceCommits()); });
     dispatcher_.Register<ListBasesRequest>(
         [](const Peer&, const auto&, auto done) { done(ListBasesReply()); });
     dispatcher_.Register<ScrubRequest>(
@@ -49,6 +54,13 @@ class CheckerTest : public testing::Test {
     return ScrubReply{.verified_bytes = kObjectSize, .end = kMaxFileSize};
   }
 
+  // The group always has a write in progress. The one with sequence 1 commits at the third query.
+  CommitProgress AdvanceCommits() {
+    if (++query_count_ < 3) return {.next_sequence = query_count_ + 1, .committed_below = 1};
+    secondary_digest_ = committed_secondary_digest_;
+    return {.next_sequence = query_count_ + 1, .committed_below = 2};
+  }
+
   CheckReport RunCheck(int move_count) {
     remaining_move_count_ = move_count;
     const std::jthread server([this] { loop_->Run(); });
@@ -65,12 +77,27 @@ class CheckerTest : public testing::Test {
   Address address_;
   ClusterMap map_;
   int remaining_move_count_ = 0;
+  uint64_t query_count_ = 0;
+  uint64_t primary_digest_ = 0;
+  uint64_t secondary_digest_ = 0;
+  uint64_t committed_secondary_digest_ = 0;
 };
 
 TEST_F(CheckerTest, MovedObjectIsVerifiedOnItsNewDisks) {
   const CheckReport report = RunCheck(/*move_count=*/1);
   EXPECT_EQ(report.verified_bytes, 2 * kObjectSize);
   EXPECT_EQ(report.problems, std::vector<std::string>());
+}
+
+TEST_F(CheckerTest, WriteInTransitIsNoDifference) {
+  primary_digest_ = committed_secondary_digest_ = 1;
+  EXPECT_EQ(RunCheck(/*move_count=*/0).problems, std::vector<std::string>());
+}
+
+TEST_F(CheckerTest, DifferenceIsReportedBesideWritesToOtherObjects) {
+  primary_digest_ = 1;
+  const std::vector<std::string> expected_problems{"the copies of segment 0 of inode 7 in group 0 differ"};
+  EXPECT_EQ(RunCheck(/*move_count=*/0).problems, expected_problems);
 }
 
 TEST_F(CheckerTest, ObjectThatMovesBeforeEachScrubIsReported) {

@@ -5,8 +5,10 @@
 #include "admin/group_contents.h"
 #include "admin/health.h"
 #include "erasure/set_health.h"
+#include "migration/range_planner.h"
 #include "protocol/chunk_repair_messages.h"
 #include "protocol/retirement.h"
+#include "replication/peer_messages.h"
 
 namespace fairfs {
 namespace {
@@ -15,6 +17,50 @@ constexpr Duration kConnectTimeout = 15s;
 constexpr Duration kMapRefreshInterval = 1s;
 constexpr Duration kRepairTimeout = 10min;
 constexpr Duration kRetryTimeout = 30s;  // Longer than the leader takes to mark a dead server as down.
+constexpr Duration kListTimeout = 5s;
+
+struct ObjectRanges {
+  std::vector<ByteRange> data;
+  std::vector<ByteRange> hidden;  // Reads do not return the bytes of a base there.
+};
+
+// Calls `visit(group, part)` for each part of `range` that lies in one stripe unit.
+template <typename Visitor>
+void ForEachUnit(const StripeMap& stripes, ByteRange range, Visitor visit) {
+  const uint64_t unit = stripes.layout().stripe_unit;
+  for (uint64_t begin = range.begin; begin < range.end; begin = AlignDown(begin, unit) + unit)
+    visit(stripes.GetGroup(begin), ByteRange{begin, std::min(range.end, AlignDown(begin, unit) + unit)});
+}
+
+// Adds what `object` has in its own units of `range` to `ranges`.
+Result<void> ListObjectRanges(AdminClient& client, const ClusterMap& map, const StripeMap& stripes,
+                              ObjectId object, ByteRange range, ObjectRanges& ranges) {
+  const GroupInfo* info = map.FindGroup(object.group);
+  if (info == nullptr)
+    return MakeError(ErrorCode::kUnavailable, "group {} is not in the cluster map", object.group);
+  const GroupInfo& group = *info;
+  const DiskInfo& primary = map.disks[group.members.front().disk.value];
+  ListExtentsRequest request{{primary.id, group.id, group.epoch}, object, range.begin};
+  while (request.offset < range.end) {
+    const Result<ListExtentsReply> page =
+        client.CallShards<ListExtentsRequest>({{primary.address, request}}, kListTimeout).front();
+    FAIRFS_RETURN_IF_ERROR(page);
+    for (const Extent& extent : page->extents) {
+      const ByteRange listed{extent.offset, std::min(extent.end(), range.end)};
+      ForEachUnit(stripes, listed, [&](GroupId owner, ByteRange part) {
+        if (owner != group.id) return;
+        const BaseRecord* base = FindBase(stripes.layout().bases, part.begin);
+        const EvictionRecord* eviction = FindEviction(page->evictions, part.begin);
+        if (base != nullptr &&
+            MayPrecedeBase(group, extent.version, base->id, eviction == nullptr ? BaseId{} : eviction->base))
+          return;
+        (extent.is_hole ? ranges.hidden : ranges.data).push_back(part);
+      });
+    }
+    request.offset = page->end;
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -86,21 +132,27 @@ Result<void> DamageFinder::FindLostChunks(const std::vector<MemberId>& members) 
 Result<bool> DamageFinder::IsDamaged(FileId file) {
   if (files_with_damaged_objects_.contains(file)) return true;
   if (Result<bool> is_damaged = HasDamagedSegment(file); !is_damaged || !*is_damaged) return is_damaged;
-  if (const TimePoint now = std::chrono::steady_clock::now(); now - map_time_ >= kMapRefreshInterval) {
-    Result<ClusterStatus> status = client_.CallLeader(GetClusterStatusRequest{}, kConnectTimeout);
-    FAIRFS_RETURN_IF_ERROR(status);
-    map_ = std::move(status->map);
-    map_time_ = now;
-  }
+  if (std::chrono::steady_clock::now() - map_time_ >= kMapRefreshInterval)
+    FAIRFS_RETURN_IF_ERROR(RefreshMap());
   return HasDamagedSegment(file);
 }
 
+Result<void> DamageFinder::RefreshMap() {
+  map_time_ = std::chrono::steady_clock::now();
+  Result<ClusterStatus> status = client_.CallLeader(GetClusterStatusRequest{}, kConnectTimeout);
+  FAIRFS_RETURN_IF_ERROR(status);
+  map_ = std::move(status->map);
+  return {};
+}
+
+// A lost range stays in the inode after an overwrite. Only its holes give an error.
 Result<bool> DamageFinder::HasDamagedSegment(FileId file) {
+  std::vector<ByteRange> data_ranges;
+  uint64_t max_data_end = 0;
   for (InspectFileRequest request{.file = file};;) {
     const Result<InspectFileReply> reply = client_.CallLeader(request);
     if (!reply && reply.error().code == ErrorCode::kStaleHandle) return false;
     FAIRFS_RETURN_IF_ERROR(reply);
-    if (reply->has_lost_ranges) return true;
     for (const SegmentLayout& layout : reply->layouts) {
       ByteRange range = GetSegmentRange(layout.index, reply->segment_size);
       range.end = std::min(range.end, reply->exact_size.value_or(kMaxFileSize));
@@ -109,10 +161,53 @@ Result<bool> DamageFinder::HasDamagedSegment(FileId file) {
       };
       if (UsesUnavailableGroup(layout, range) || std::ranges::any_of(layout.bases.bases, is_lost))
         return true;
+      if (ClipRanges(reply->lost_ranges, range).empty()) {
+        max_data_end = range.end;
+        continue;
+      }
+      const Result<std::vector<ByteRange>> listed = ListDataRanges(file, layout, range);
+      FAIRFS_RETURN_IF_ERROR(listed);
+      std::ranges::copy(*listed, std::back_inserter(data_ranges));
+      if (!listed->empty()) max_data_end = listed->back().end;
+      for (const BaseRecord& base : layout.bases.bases)
+        max_data_end = std::max(max_data_end, GetBaseDataEnd(base));
     }
-    if (reply->is_last_page) return false;
+    if (reply->is_last_page) {
+      const uint64_t size = reply->exact_size.value_or(std::max(reply->min_size, max_data_end));
+      return !SubtractRanges(ClipRanges(reply->lost_ranges, {0, size}), data_ranges).empty();
+    }
     request.first_index = uint64_t{reply->layouts.back().index} + 1;
   }
+}
+
+Result<std::vector<ByteRange>> DamageFinder::ListDataRanges(FileId file, const SegmentLayout& layout,
+                                                            ByteRange range) {
+  const StripeMap stripes(layout);
+  ObjectRanges ranges;
+  for (const GroupId group : ListRangeGroups(layout, range)) {
+    if (unavailable_groups_.contains(group)) continue;  // Its units are retired.
+    const TimePoint deadline = std::chrono::steady_clock::now() + kRetryTimeout;
+    while (true) {
+      const Result<void> listed =
+          ListObjectRanges(client_, map_, stripes, {group, file, layout.index}, range, ranges);
+      if (listed) break;
+      if (ClassifyError(listed.error().code) == ErrorClass::kPermanent ||
+          std::chrono::steady_clock::now() >= deadline)
+        return ForwardError(listed);
+      std::this_thread::sleep_for(kHeartbeatInterval);
+      FAIRFS_RETURN_IF_ERROR(RefreshMap());
+    }
+  }
+  const std::vector<ByteRange> hidden = MergeRanges(std::move(ranges.hidden), /*max_gap=*/0, SIZE_MAX);
+  for (const BaseRecord& base : layout.bases.bases) {
+    if (!base.has_exact_holes) continue;  // Its zeros may be holes.
+    for (const ByteRange& data : SubtractRanges(ClipRanges(base.data_ranges, {0, base.end}), hidden)) {
+      ForEachUnit(stripes, data, [&](GroupId group, ByteRange part) {
+        if (!MayHaveLostWrites(base, group, part.begin, kRestoreLossVersion)) ranges.data.push_back(part);
+      });
+    }
+  }
+  return MergeRanges(std::move(ranges.data), /*max_gap=*/0, SIZE_MAX);
 }
 
 bool DamageFinder::UsesUnavailableGroup(const SegmentLayout& layout, ByteRange range) const {

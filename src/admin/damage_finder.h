@@ -20,10 +20,13 @@ class DamageFinder {
   DamageFinder(AdminClient& client, ClusterMap map)
       : client_(client), prober_(client), map_(std::move(map)) {}
 
+  Result<void> RefreshMap();
   Result<void> InspectGroups();
   Result<void> FindDamagedObjects(const GroupInfo& group);
   Result<void> FindLostChunks(const std::vector<MemberId>& members);
   Result<bool> HasDamagedSegment(FileId file);
+  // Returns the parts of `range`, inside the segment of a file with lost ranges, that have trusted data.
+  Result<std::vector<ByteRange>> ListDataRanges(FileId file, const SegmentLayout& layout, ByteRange range);
   bool UsesUnavailableGroup(const SegmentLayout& layout, ByteRange range) const;
   bool HasUndecodableStripe(const BaseRecord& base);
 

@@ -105,7 +105,8 @@ Result<InspectFileReply> Execute(Operation& operation, const InspectFileRequest&
   InspectFileReply reply{
       .segment_size = inode->segment_size,
       .exact_size = inode->IsSizeExact() ? std::optional(inode->attributes.size) : std::nullopt,
-      .has_lost_ranges = !inode->lost_ranges.empty(),
+      .min_size = inode->attributes.size,
+      .lost_ranges = inode->lost_ranges,
       .layouts = LoadSegments(operation.transaction, *inode, request.first_index, uint64_t{1} << 32,
                               kMaxSegmentsPerRequest, ScanOrder::kAscending)};
   reply.is_last_page = reply.layouts.empty() || !inode->has_later_segments;

@@ -50,7 +50,8 @@ struct ListBasesRequest {
 struct InspectFileReply {
   SegmentSize segment_size;
   std::optional<uint64_t> exact_size;  // Absent if the file may have a writer.
-  bool has_lost_ranges = false;        // See FileView.
+  uint64_t min_size = 0;
+  std::vector<ByteRange> lost_ranges;  // See FileView.
   std::vector<SegmentLayout> layouts;
   bool is_last_page = false;
 };

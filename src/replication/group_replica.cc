@@ -601,6 +601,11 @@ ListRequestsReply GroupReplica::ListRequests(const ListRequestsRequest& request)
   return {ListRequestPage(group_->disk.GetStore(), request), pipeline_ ? pipeline_->GetNextSequence() : 0};
 }
 
+Result<CommitProgress> GroupReplica::GetCommitProgress() const {
+  FAIRFS_RETURN_IF_ERROR(CheckActivePrimary());
+  return CommitProgress{pipeline_->GetNextSequence(), pipeline_->GetCommittedBelow()};
+}
+
 LeaseEntry GroupReplica::BuildLeaseEntry() const {
   return {group_->info.id, group_->info.epoch, pipeline_ ? pipeline_->GetCommittedBelow() : 0};
 }

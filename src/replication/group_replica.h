@@ -63,6 +63,7 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   void Fetch(FetchRequest request, ReplyCallback<FetchRequest> done);
   void MergeFromPrimary(Callback<EmptyReply> done);
   ListRequestsReply ListRequests(const ListRequestsRequest& request) const;
+  Result<CommitProgress> GetCommitProgress() const;
 
   // Call periodically. The only synced member logs which writes have committed, so that it can serve them
   // without another member after a restart.

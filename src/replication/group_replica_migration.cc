@@ -217,12 +217,14 @@ Coroutine GroupReplica::ExpireEvictions(ExpireEvictionsRequest request, Callback
     const ObjectSummary summary = group_->disk.GetStore().FindObject(object).value_or(ObjectSummary());
     return info.first_intact_epoch != Epoch{} && (summary.data_bytes != 0 || summary.extent_digest != 0);
   });
+  const uint64_t sequence = pipeline_->HoldSequence();  // See GetCommitProgressRequest.
   const Result<EmptyReply> stored =
       co_await AwaitCallback<EmptyReply>([&](auto resume) { StoreExpiry(record, std::move(resume)); });
-  if (!stored) co_return done(stored);
   result = co_await AwaitCallback<void>([&](auto resume) {
+    if (!stored) return resume(ForwardError(stored));
     SendToPeers(group_, ReplicateExpiryRequest{{}, record}, std::move(resume));
   });
+  if (!group_->is_retired) pipeline_->ReleaseSequence(sequence);
   done(result ? Result<EmptyReply>() : ForwardError(result));
 }
 

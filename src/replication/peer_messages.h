@@ -158,6 +158,20 @@ struct FetchRequest {
   uint64_t id = 0;
 };
 
+struct CommitProgress {
+  uint64_t next_sequence = 0;
+  uint64_t committed_below = 0;  // See LeaseEntry.
+};
+
+// Asks the active primary which changes of the epoch all members have.
+struct GetCommitProgressRequest {
+  static constexpr MessageType kType = 1420;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = CommitProgress;
+
+  MemberTarget target;
+};
+
 // Sent by `source`, which has left the group, before it deletes its old copy. Answered once the member has
 // restored from that copy what it can of its lost pieces.
 struct OfferCopyRequest {

@@ -488,6 +488,10 @@ void StorageShard::RegisterMemberHandlers() {
       [](ServedDisk& disk, GroupReplica&, const auto& request, const Buffer&, auto done) {
         ListExtentPage(disk.replicas()->context(), request, OmitPayload(std::move(done)));
       });
+  RegisterGroupHandler<GetCommitProgressRequest>(
+      [](ServedDisk&, GroupReplica& replica, const auto&, const Buffer&, auto done) {
+        OmitPayload(std::move(done))(replica.GetCommitProgress());
+      });
   RegisterGroupHandler<ListRequestsRequest>(
       [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
         done(WithPayload<ListRequestsReply>{replica.ListRequests(request)});
