@@ -23,3 +23,9 @@ have by keeping the file open.
 **Failed attempt.** The leader refused a reopen by capability in a session that had never expired. The expected failure passed, but the same user reopened the file under a new client id.
 The leader cannot refuse an unknown id, because a session that it has forgotten, or lost in a restore, must reopen its files too. Nor would a revocation at the close take anything from a modified
 client: it can omit the close, and an open file must stay usable after a `chmod` and without a leader.
+
+**Failed attempt at the quota, undone.** The disks' scan for orphans reported every object, and the leader emptied those that their file's layout lacks, as it does after a restore.
+That removed a forged write to an unallocated segment within 3 minutes. The same write stayed when it named an object of the layout and an offset of 1 GiB, because a storage server
+does not know which offsets belong to an object. `KnownIssueDataOutsideTheLayoutIsStored` has both cases, and is expected to fail. By the code, the scan would also race with an allocation that gives the layout that group.
+
+A fix must refuse the write, so each write needs signed proof of its offset and group. A signed size alone would leave that size in every group of the cluster, and a segment's layout has up to 128 KiB. That was not built.

@@ -441,8 +441,9 @@ TEST_F(MoveTest, KnownIssueOverwriteOnFullServersGetsNoSpace) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_out_of_space), "is_out_of_space");
 }
 
-// SEC7, expected to fail. A modified client repeats a write for a segment that it has never allocated.
-class ForgedWriteTest : public MoveTest, public testing::WithParamInterface<uint64_t> {};
+// SEC7, expected to fail. A modified client repeats a write after its close, in a segment that it has never
+// allocated if the parameter is true, and otherwise at an offset past the end of its segment.
+class ForgedWriteTest : public MoveTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(ForgedWriteTest, KnownIssueDataOutsideTheLayoutIsStored) {
   const auto file = Open(first);
@@ -452,8 +453,8 @@ TEST_P(ForgedWriteTest, KnownIssueDataOutsideTheLayoutIsStored) {
     if (message.type != WriteRequest::kType) return false;
     WriteRequest request = Decode<WriteRequest>(message.body).value();
     request.id.client.value += 1;
-    request.target.object.segment = 1000;
-    request.target.generation += GetParam();
+    if (GetParam()) request.target.object.segment = 1000;
+    request.offset = kGiB;
     forged_write = {address,
                     Message{message.type, Encode(request), Buffer::CopyFrom(message.payload.view())}};
     return false;
@@ -469,7 +470,7 @@ TEST_P(ForgedWriteTest, KnownIssueDataOutsideTheLayoutIsStored) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(SumDataBytes(id), byte_count), "SumDataBytes");
 }
 
-INSTANTIATE_TEST_SUITE_P(GenerationIncrements, ForgedWriteTest, testing::Values(0, 1000));
+INSTANTIATE_TEST_SUITE_P(Objects, ForgedWriteTest, testing::Bool());
 
 class FullReplacementTest : public MoveTest {
  protected:
