@@ -14,7 +14,7 @@ The range stayed unfilled if the appender died, got `ENOSPC`, or found that a `p
 | Is elsewhere inside it | A plain write has taken the range | Follows that write |
 | Covers its end | It is complete, or lies in a hole | Follows the size |
 
-**Tests.** The scripts, `AbandonedReservationTest`, `ExpiredAppendPrecedesATruncationIntoItsTail` and `AppendFaultTest`. Three tests of readers needed a range of zeros, which they now get from a second append.
+**Tests.** The scripts, `AbandonedReservationTest`, `ExpiredAppendPrecedesATruncationIntoItsTail` and `AppendFaultTest`, which passed 400 seeds. Three tests of readers needed a range of zeros, which they now get from a second append.
 `SilentAppenderDelaysOthersByLessThanThreeSeconds` expects the other order of the two records if no head was stored.
 
 **Cost.** An append sends the same requests as before. Beside a tentative reservation it sends up to three more to the leader, and keeps the lock for 20 s if it stalls too.

@@ -17,5 +17,13 @@
   share it, and moving it would break their constraint. `MoveTest.KnownIssueOverwriteOnFullServersGetsNoSpace` shows that, and is expected to fail.
 - **Failed attempt, undone.** The controller moved such a group to any disk with space. The overwrites then succeeded, but eight files that shared the group had copies outside their `servers` a minute later.
   The leader has no index from a group to its files, so it cannot limit that move to groups whose files were all widened.
-- **What a fix needs.** A file's written units must move to another group by themselves: freeze the object, copy it with its holes, commit the layout, and empty the old object before any write, because a sealed object still serves reads.
+- **Failed attempt, undone.** In [copy-written-units.patch](../../experiments/copy-written-units.patch), the leader seals the object, copies the refused unit to a new group, and leaves it out of the move's kept ranges.
+
+  | Version | Result |
+  | --- | --- |
+  | The copy alone | All 8,192 overwrites succeed, but a client with the old layout reads old bytes at 3,726 of them, because a sealed object serves its stored data |
+  | Sealed objects also refuse those reads | No old bytes, but after any move a reader needs a leader: `StaleClientReadsOldDataWithoutMetadataServers` fails |
+
+  We expected a retried write to take effect again in the new group. It did not in the one test that we wrote.
+- **What a fix needs.** Only an object whose unit was copied may refuse those reads, which takes a stored and replicated mark. By the code, the copy must also keep holes, and its group must be in the layout beforehand, or a truncation misses an abandoned copy.
   Widening a group's list to the intersection of its files' lists would help only if all of them were widened. Until then the error agrees with the manual, by which `layout set` applies to future segments.
