@@ -1,4 +1,6 @@
 // Appends of a job that is at its bandwidth limit.
+#include <gtest/gtest-spi.h>
+
 #include "client/test_fixture.h"
 
 namespace fairfs {
@@ -61,6 +63,24 @@ TEST_F(LimitedAppendTest, BacklogOfALimitedJobDelaysNoOtherAppender) {
     executor.RunFor(200ms);
   }
   EXPECT_GT(appended_bytes, 100 * 300);
+}
+
+// SHARE322, expected to fail.
+TEST_F(LimitedAppendTest, KnownIssueLargeAppendOfALimitedJobDelaysOtherAppenders) {
+  const auto other = Open(second);
+  const auto limited = OpenLimited("file");
+  StartBacklog();
+  executor.RunFor(3s);
+  AppendRepeatedly(limited, 4 * kMinStripeUnit);
+  Duration max_delay{};
+  for (int index = 0; index < 50; ++index) {
+    const TimePoint start_time = executor.GetTime();
+    ASSERT_OK(
+        Wait<uint64_t>([&](auto done) { other->Append(std::string_view("record"), {}, std::move(done)); }));
+    max_delay = std::max(max_delay, executor.GetTime() - start_time);
+    executor.RunFor(200ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(ConvertToSeconds(max_delay), 2), "max_delay");
 }
 
 TEST_F(LimitedAppendTest, AppendsNeitherExceedTheLimitNorStarveOtherWrites) {
