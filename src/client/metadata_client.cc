@@ -31,8 +31,26 @@ Deadline MetadataClient::MakeDeadline(const CallOptions& options) const {
 
 void MetadataClient::StartCall(std::unique_ptr<PendingCall> call) {
   calls_.emplace(++last_call_id_, std::move(call));
-  SendAttempt(last_call_id_);
+  QueueAttempt(last_call_id_);
   ScheduleDeadlineCheck();
+}
+
+void MetadataClient::QueueAttempt(uint64_t call_id) {
+  const auto entry = calls_.find(call_id);
+  if (entry == calls_.end()) return;
+  PendingCall& call = *entry->second;
+  if (call.call_class == CallClass::kExempt ||
+      (!window_.HasQueuedCalls() && window_.HasRoom(executor_.GetTime())))
+    return SendAttempt(call_id);
+  const RequestContext& context = call.GetContext();
+  window_.Enqueue({call.call_class, context.credentials.uid, context.job}, call_id);
+  SendQueuedAttempts();
+}
+
+void MetadataClient::SendQueuedAttempts() {
+  while (window_.HasQueuedCalls() && window_.HasRoom(executor_.GetTime())) SendAttempt(window_.Dequeue());
+  // Without a leader, the failures of attempts move the window.
+  if (window_.HasQueuedCalls() && is_leader_answering_ && !is_probing_) ProbeLeader();
 }
 
 void MetadataClient::SendAttempt(uint64_t call_id) {
@@ -70,20 +88,24 @@ void MetadataClient::RecordOutcome(const Error* error) {
 void MetadataClient::ProbeLeader() {
   is_probing_ = true;
   // Only a leader with a lease answers this, and it does so ahead of its queue.
-  leader_.Send(GetClusterMapRequest{UINT64_MAX}, kProbeTimeout,
-               [this, start_time = executor_.GetTime()](const Result<ClusterMapUpdate>& reply) {
-                 is_probing_ = false;
-                 probe_time_ = executor_.GetTime();
-                 is_leader_answering_ = reply || reply_time_ > start_time;
-                 if (is_leader_answering_) return;
-                 for (const auto& [call_id, call] : calls_) {
-                   if (call->is_in_flight && call->has_long_timeout && call->send_time <= start_time)
-                     HandleFailure(
-                         call_id,
-                         {ErrorCode::kOutcomeUnknown,
-                          reply.error().code == ErrorCode::kNotLeader ? "no leader" : reply.error().message});
-                 }
-               });
+  leader_.Send(
+      GetClusterMapRequest{UINT64_MAX}, kProbeTimeout,
+      [this, probe = window_.StartProbe(executor_.GetTime())](const Result<ClusterMapUpdate>& reply) {
+        is_probing_ = false;
+        probe_time_ = executor_.GetTime();
+        window_.EndProbe(probe, reply.has_value(), probe_time_);
+        is_leader_answering_ = reply || reply_time_ > probe.send_time;
+        if (!is_leader_answering_) RepeatAttempts(probe.send_time, reply.error());
+        SendQueuedAttempts();
+      });
+}
+
+void MetadataClient::RepeatAttempts(TimePoint max_send_time, const Error& cause) {
+  for (const auto& [call_id, call] : calls_) {
+    if (call->is_in_flight && call->has_long_timeout && call->send_time <= max_send_time)
+      HandleFailure(call_id, {ErrorCode::kOutcomeUnknown,
+                              cause.code == ErrorCode::kNotLeader ? "no leader" : cause.message});
+  }
 }
 
 void MetadataClient::HandleFailure(uint64_t call_id, Error error) {
@@ -97,7 +119,7 @@ void MetadataClient::HandleFailure(uint64_t call_id, Error error) {
   if (call.sequence != 0 && error.code == ErrorCode::kOutcomeUnknown) call.may_have_taken_effect = true;
   call.last_failure = error.code == ErrorCode::kNotLeader ? "no leader" : std::move(error.message);
   executor_.ScheduleAfter(ComputeBackoff(executor_, call.failure_count++),
-                          [this, call_id] { SendAttempt(call_id); });
+                          [this, call_id] { QueueAttempt(call_id); });
 }
 
 std::unique_ptr<MetadataClient::PendingCall> MetadataClient::RemoveCall(uint64_t call_id) {
@@ -122,7 +144,8 @@ void MetadataClient::CheckDeadlines() {
     if (call->is_in_flight && call->has_long_timeout && call->route != leader_.GetRoute() &&
         now - call->send_time >= kSilenceTimeout - kDeadlineCheckInterval)
       HandleFailure(call_id, {ErrorCode::kOutcomeUnknown, "the metadata server did not answer"});
-    if (call->is_in_flight && !is_probing_ &&
+    // Attempts that have been given up may fill the window until a probe ends.
+    if ((call->is_in_flight || window_.HasQueuedCalls()) && !is_probing_ &&
         now - std::max({call->send_time, reply_time_, probe_time_}) >=
             kSilenceTimeout - kProbeTimeout - kDeadlineCheckInterval) {
       ProbeLeader();

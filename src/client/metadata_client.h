@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "client/call_window.h"
 #include "client/deadline.h"
 #include "client/node_id.h"
 #include "client/saved_session.h"
@@ -34,6 +35,17 @@ template <typename Request>
 bool IsIdempotent(const Request& request) {
   if constexpr (std::is_same_v<Request, OpenRequest>) return request.reopen_capability.has_value();
   return std::is_same_v<Request, CloseRequest>;
+}
+
+template <typename Request>
+CallClass ClassifyCall(const Request& request) {
+  if constexpr (std::is_same_v<Request, KeepAliveRequest>) return CallClass::kExempt;
+  if constexpr (std::is_same_v<Request, CloseSessionRequest>) return CallClass::kFinal;
+  bool is_recovery = false;
+  if constexpr (std::is_same_v<Request, OpenRequest>) is_recovery = request.reopen_capability.has_value();
+  if constexpr (std::is_same_v<Request, GetSegmentsRequest>) is_recovery = request.count == 0;
+  if constexpr (std::is_same_v<Request, AcquireLeaseRequest>) is_recovery = request.kind == LeaseKind::kWrite;
+  return is_recovery ? CallClass::kRecovery : CallClass::kOrdinary;
 }
 
 class MetadataClient {
@@ -68,6 +80,7 @@ class MetadataClient {
     call->deadline = std::move(deadline);
     call->sequence = Request::kIsMutation ? sequences_.Allocate() : 0;
     call->is_idempotent = IsIdempotent(request);
+    call->call_class = ClassifyCall(request);
     if (ChangesFiles(request)) {
       call->user_locks = &GetUserLocks(request.context.credentials.uid);
       call->lock_loss_count = call->user_locks->loss_count();
@@ -79,7 +92,7 @@ class MetadataClient {
     StartCall(std::move(call));
   }
 
-  // Makes one attempt.
+  // Makes one attempt, ahead of the calls that wait for the window.
   template <typename Request>
   void SendOnce(const Request& request, Duration timeout, Callback<typename Request::Reply> done) {
     leader_.Send(request, timeout,
@@ -108,6 +121,7 @@ class MetadataClient {
     TimePoint start_time;       // Of the first attempt that may have taken effect.
     TimePoint send_time;        // Of the last attempt.
     LeaderClient::Route route;  // Of the last attempt.
+    CallClass call_class = CallClass::kOrdinary;
     bool is_idempotent = false;
     bool has_long_timeout = false;  // The last attempt lasts for as long as the leader answers probes.
     uint32_t failure_count = 0;
@@ -124,17 +138,22 @@ class MetadataClient {
       request.context.loss_map_version = client.loss_map_version_;
       if constexpr (std::is_same_v<Request, OpenRequest>)
         request.accepts_unlogged_handle &= !may_have_taken_effect;
-      client.leader_.Send(request, timeout,
-                          [&client, call_id, attempt = failure_count](Result<typename Request::Reply> reply) {
-                            client.RecordOutcome(reply ? nullptr : &reply.error());
-                            if (!client.IsCurrentAttempt(call_id, attempt)) return;
-                            if (!reply) return client.HandleFailure(call_id, std::move(reply.error()));
-                            if (const auto call = client.RemoveCall(call_id)) {
-                              auto& typed_call = static_cast<TypedCall&>(*call);
-                              client.last_credentials_ = std::move(typed_call.request.context.credentials);
-                              typed_call.done(std::move(reply));
-                            }
-                          });
+      auto handle_reply = [&client, call_id, attempt = failure_count,
+                           position = client.window_.GetPosition()](Result<typename Request::Reply> reply) {
+        client.RecordOutcome(reply ? nullptr : &reply.error());
+        if (reply) client.window_.RecordReplySize(Request::kType, client.leader_.last_reply_size());
+        client.window_.Acknowledge(position);
+        client.SendQueuedAttempts();
+        if (!client.IsCurrentAttempt(call_id, attempt)) return;
+        if (!reply) return client.HandleFailure(call_id, std::move(reply.error()));
+        if (const auto call = client.RemoveCall(call_id)) {
+          auto& typed_call = static_cast<TypedCall&>(*call);
+          client.last_credentials_ = std::move(typed_call.request.context.credentials);
+          typed_call.done(std::move(reply));
+        }
+      };
+      client.window_.RecordSend(Request::kType,
+                                client.leader_.Send(request, timeout, std::move(handle_reply)));
     }
     void Fail(Error error) override {
       // The leader sends only codes that every client of this wire format knows.
@@ -151,13 +170,17 @@ class MetadataClient {
   };
 
   void StartCall(std::unique_ptr<PendingCall> call);
+  void QueueAttempt(uint64_t call_id);
+  void SendQueuedAttempts();
   void SendAttempt(uint64_t call_id);
   bool IsCurrentAttempt(uint64_t call_id, uint32_t failure_count) const;
   // `error` is null after a reply.
   void RecordOutcome(const Error* error);
   void HandleFailure(uint64_t call_id, Error error);
-  // Tells a busy leader from a silent one, and repeats the earlier attempts if it is silent.
+  // Tells a busy leader from a silent one, and repeats the earlier attempts if it is silent. Also measures
+  // the link for the window.
   void ProbeLeader();
+  void RepeatAttempts(TimePoint max_send_time, const Error& cause);
   // Returns null if the call has already completed.
   std::unique_ptr<PendingCall> RemoveCall(uint64_t call_id);
   void ScheduleDeadlineCheck();
@@ -173,6 +196,7 @@ class MetadataClient {
   uint64_t loss_map_version_ = 0;
   std::map<uint32_t, UserLocks> user_locks_;  // By uid.
   SequenceWindow sequences_;
+  CallWindow window_;
   uint64_t last_call_id_ = 0;
   absl::btree_map<uint64_t, std::unique_ptr<PendingCall>> calls_;
   bool is_check_scheduled_ = false;

@@ -11,6 +11,13 @@ class MetadataWeightsTest : public ClientTest {
   // Sends kRequestCount requests of each job at once, the jobs' in turn.
   template <typename BuildRequest>
   void SendRequests(const std::vector<std::string>& jobs, BuildRequest build_request) {
+    // In virtual time the leader is infinitely fast, so it has a backlog only if all arrive together.
+    network.SetDeliveryPolicy([this, type = decltype(build_request("", 0))::kType,
+                               arrival_time = executor.GetTime() + 100ms](const Envelope& envelope) {
+      const Duration delay = arrival_time - executor.GetTime();
+      return envelope.type == type && !envelope.is_reply && delay > 0s ? Delivery{.delay = delay}
+                                                                       : Delivery{};
+    });
     for (size_t index = 0; index < kRequestCount; ++index) {
       for (const std::string& job : jobs) {
         auto request = build_request(job, index);

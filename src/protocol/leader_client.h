@@ -21,11 +21,15 @@ class LeaderClient {
  public:
   LeaderClient(Transport& transport, std::vector<Address> addresses);
 
+  // Returns the encoded size of `request`.
   template <typename Request>
-  void Send(const Request& request, Duration timeout, Callback<typename Request::Reply> done) {
-    SendMessage({Request::kType, Encode(request)}, Request::kAccess, timeout,
+  size_t Send(const Request& request, Duration timeout, Callback<typename Request::Reply> done) {
+    std::string body = Encode(request);
+    const size_t request_size = body.size();
+    SendMessage({Request::kType, std::move(body)}, Request::kAccess, timeout,
                 [this, done = std::move(done)](Result<Message> reply) mutable {
                   if (!reply) return done(ForwardError(reply));
+                  last_reply_size_ = reply->body.size();
                   Result<typename Request::Reply> decoded =
                       DecodeMessage<typename Request::Reply>(reply->body);
                   if constexpr (requires { decoded->metadata_addresses; }) {
@@ -33,7 +37,10 @@ class LeaderClient {
                   }
                   done(std::move(decoded));
                 });
+    return request_size;
   }
+  // For the callback of a successful Send.
+  size_t last_reply_size() const { return last_reply_size_; }
 
   // Identifies the server that the next call goes to, and whether that one relays it.
   using Route = std::pair<size_t, bool>;
@@ -59,6 +66,7 @@ class LeaderClient {
   std::optional<size_t> relay_index_;
   size_t relayed_leader_index_ = 0;  // Valid with `relay_index_`.
   bool is_pinging_ = false;
+  size_t last_reply_size_ = 0;
   uint64_t call_count_ = 0;
   uint64_t last_successful_number_ = 0;  // The failure of an earlier call says nothing about the leader.
   Lifetime lifetime_;
