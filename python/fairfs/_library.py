@@ -1,6 +1,7 @@
 """The declarations of fairfs.h, and calls that raise OSError and that signals can interrupt."""
 import contextlib
 import ctypes
+import errno
 import functools
 import operator
 import os
@@ -148,7 +149,10 @@ class ResolvedPath(str):
 def encode_relative_path(path: Path) -> tuple[int, bytes]:
     if isinstance(path, ResolvedPath):
         return path.directory_inode, encode_text(path.name)
-    return _ROOT_INODE, encode_text(path)
+    encoded = encode_text(path)
+    if not encoded:  # The functions with `_at` would take it for the root.
+        raise FileNotFoundError(errno.ENOENT, "the path is empty", "")
+    return _ROOT_INODE, encoded
 
 
 def check_unsigned(name: str, value: int, bit_count: int = 63) -> int:

@@ -25,7 +25,8 @@ Result<void> DropValue(const Result<T>& result) {
 
 class ThreadedClient final : public Client {
  public:
-  explicit ThreadedClient(std::shared_ptr<ClientRuntime> runtime, FileId directory = kRootDirectory)
+  explicit ThreadedClient(std::shared_ptr<ClientRuntime> runtime,
+                          std::optional<FileId> directory = std::nullopt)
       : runtime_(std::move(runtime)), directory_(directory) {}
 
   ClientRuntime& runtime() { return *runtime_; }
@@ -35,6 +36,7 @@ class ThreadedClient final : public Client {
 
   Result<std::unique_ptr<File>> Open(const std::string& path, const OpenOptions& open_options,
                                      const CallOptions& options) override {
+    FAIRFS_RETURN_IF_ERROR(CheckPath(path));
     return Open(BuildOpenRequest(path, open_options), open_options.write_behind_bytes, options);
   }
 
@@ -51,8 +53,13 @@ class ThreadedClient final : public Client {
     ClientThread& thread = SelectFileThread();
     thread.StartAsync<std::unique_ptr<File>>(
         runtime_, std::move(done),
-        [=, &thread, runtime = runtime_,
+        [=, &thread, runtime = runtime_, checked = CheckPath(path),
          request = BuildOpenRequest(path, open_options)](auto finish) mutable {
+          if (!checked) {
+            runtime.reset();
+            return thread.loop().Post(
+                [checked, finish = std::move(finish)]() mutable { finish(ForwardError(checked)); });
+          }
           StartOpen(std::move(runtime), thread, std::move(request), open_options.write_behind_bytes, options,
                     std::move(finish));
         });
@@ -60,6 +67,7 @@ class ThreadedClient final : public Client {
 
   Result<FileAttributes> Stat(const std::string& path, bool follow_symlink,
                               const CallOptions& options) override {
+    FAIRFS_RETURN_IF_ERROR(CheckPath(path));
     ClientThread& thread = runtime_->SelectThread();
     return thread.Wait<FileAttributes>([&](auto done) {
       thread.core().Stat({runtime_->caller(), MakePath(path), follow_symlink}, options, std::move(done));
@@ -67,19 +75,23 @@ class ThreadedClient final : public Client {
   }
 
   Result<std::vector<DirectoryEntry>> List(const std::string& path, const CallOptions& options) override {
+    FAIRFS_RETURN_IF_ERROR(CheckPath(path));
     return ListDirectory(*this, MakePath(path), options);
   }
 
   Result<void> MakeDirectory(const std::string& path, uint32_t mode, const CallOptions& options) override {
+    FAIRFS_RETURN_IF_ERROR(CheckPath(path));
     return Send(MakeNodeRequest{{}, MakePath(path), FileType::kDirectory, mode}, options);
   }
 
   Result<void> MakeSymlink(const std::string& target, const std::string& path,
                            const CallOptions& options) override {
+    FAIRFS_RETURN_IF_ERROR(CheckPath(path));
     return Send(MakeNodeRequest{{}, MakePath(path), FileType::kSymlink, 0777, target}, options);
   }
 
   Result<std::string> ReadLink(const std::string& path, const CallOptions& options) override {
+    FAIRFS_RETURN_IF_ERROR(CheckPath(path));
     Result<ReadLinkReply> reply = runtime_->CallMetadata(ReadLinkRequest{.path = MakePath(path)}, options);
     if (!reply) return ForwardError(reply);
     return std::move(reply->target);
@@ -87,23 +99,30 @@ class ThreadedClient final : public Client {
 
   Result<void> Link(const std::string& source, const std::string& destination,
                     const CallOptions& options) override {
+    FAIRFS_RETURN_IF_ERROR(CheckPath(source));
+    FAIRFS_RETURN_IF_ERROR(CheckPath(destination));
     return Send(LinkRequest{{}, MakePath(source), MakePath(destination)}, options);
   }
 
   Result<void> Rename(const std::string& source, const std::string& destination, RenameMode mode,
                       const CallOptions& options) override {
+    FAIRFS_RETURN_IF_ERROR(CheckPath(source));
+    FAIRFS_RETURN_IF_ERROR(CheckPath(destination));
     return Send(RenameRequest{{}, MakePath(source), MakePath(destination), mode}, options);
   }
 
   Result<void> Unlink(const std::string& path, const CallOptions& options) override {
+    FAIRFS_RETURN_IF_ERROR(CheckPath(path));
     return Send(RemoveRequest{.path = MakePath(path)}, options);
   }
 
   Result<void> RemoveDirectory(const std::string& path, const CallOptions& options) override {
+    FAIRFS_RETURN_IF_ERROR(CheckPath(path));
     return Send(RemoveRequest{.path = MakePath(path), .is_directory = true}, options);
   }
 
   Result<void> Truncate(const std::string& path, uint64_t size, const CallOptions& options) override {
+    FAIRFS_RETURN_IF_ERROR(CheckPath(path));
     ClientThread& thread = runtime_->SelectThread();
     return DropValue(thread.Wait<FileAttributes>([&](auto done) {
       thread.core().Truncate(
@@ -114,6 +133,7 @@ class ThreadedClient final : public Client {
 
   Result<void> SetAttributes(const std::string& path, const AttributeChanges& changes,
                              const CallOptions& options) override {
+    FAIRFS_RETURN_IF_ERROR(CheckPath(path));
     return Send(SetAttributesRequest{.path = MakePath(path),
                                      .follow_symlink = true,
                                      .mode = changes.mode,
@@ -126,6 +146,7 @@ class ThreadedClient final : public Client {
 
   Result<std::string> GetExtendedAttribute(const std::string& path, const std::string& name,
                                            const CallOptions& options) override {
+    FAIRFS_RETURN_IF_ERROR(CheckPath(path));
     auto reply = runtime_->CallMetadata(GetExtendedAttributeRequest{{}, MakePath(path), name}, options);
     if (!reply) return ForwardError(reply);
     return std::move(reply->value);
@@ -134,17 +155,20 @@ class ThreadedClient final : public Client {
   Result<void> SetExtendedAttribute(const std::string& path, const std::string& name,
                                     const std::optional<std::string>& value,
                                     const CallOptions& options) override {
+    FAIRFS_RETURN_IF_ERROR(CheckPath(path));
     return Send(SetExtendedAttributeRequest{{}, MakePath(path), name, value}, options);
   }
 
   Result<std::vector<std::string>> ListExtendedAttributes(const std::string& path,
                                                           const CallOptions& options) override {
+    FAIRFS_RETURN_IF_ERROR(CheckPath(path));
     auto reply = runtime_->CallMetadata(ListExtendedAttributesRequest{.path = MakePath(path)}, options);
     if (!reply) return ForwardError(reply);
     return std::move(reply->names);
   }
 
   Result<Layout> GetLayout(const std::string& path, const CallOptions& options) override {
+    FAIRFS_RETURN_IF_ERROR(CheckPath(path));
     const Result<LayoutPolicy> policy =
         runtime_->CallMetadata(GetLayoutPolicyRequest{.path = MakePath(path)}, options);
     if (!policy) return ForwardError(policy);
@@ -154,6 +178,7 @@ class ThreadedClient final : public Client {
   }
 
   Result<void> SetLayout(const std::string& path, const Layout& layout, const CallOptions& options) override {
+    FAIRFS_RETURN_IF_ERROR(CheckPath(path));
     return Send(SetLayoutPolicyRequest{{}, MakePath(path), ConvertToPolicy(layout)}, options);
   }
 
@@ -212,7 +237,12 @@ class ThreadedClient final : public Client {
   }
 
  private:
-  PathReference MakePath(const std::string& path) const { return {directory_, path}; }
+  Result<void> CheckPath(const std::string& path) const {
+    return directory_ ? Result<void>() : CheckPathIsNotEmpty(path);
+  }
+  PathReference MakePath(const std::string& path) const {
+    return {directory_.value_or(kRootDirectory), path};
+  }
 
   template <typename Request>
   Result<void> Send(Request request, const CallOptions& options) {
@@ -251,11 +281,16 @@ class ThreadedClient final : public Client {
   }
 
   const std::shared_ptr<ClientRuntime> runtime_;
-  const FileId directory_;
+  const std::optional<FileId> directory_;  // Of a relative client.
   std::atomic<size_t> next_file_thread_ = 0;
 };
 
 }  // namespace
+
+Result<void> CheckPathIsNotEmpty(std::string_view path) {
+  if (path.empty()) return MakeError(ErrorCode::kNotFound, "the path is empty");
+  return {};
+}
 
 ClientRuntime& GetRuntime(Client& client) { return static_cast<ThreadedClient&>(client).runtime(); }
 

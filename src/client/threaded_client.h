@@ -6,6 +6,9 @@
 namespace fairfs {
 
 // `client` must come from Client::Connect.
+// The leader takes an empty path for its base directory, which a caller with an unset variable does not mean.
+Result<void> CheckPathIsNotEmpty(std::string_view path);
+
 ClientRuntime& GetRuntime(Client& client);
 // Returns a client that shares the connections of `client`, and whose relative paths start at `directory`.
 std::unique_ptr<Client> CreateRelativeClient(Client& client, FileId directory);

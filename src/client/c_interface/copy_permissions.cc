@@ -84,6 +84,10 @@ Result<void> CopyPermissions(ClientRuntime& runtime, const PathReference& source
 
 int fairfs_copy_permissions(fairfs_client* client, const char* source, const char* destination,
                             const fairfs_call_options* call) {
+  FAIRFS_REQUIRE(client != nullptr && source != nullptr && destination != nullptr);
+  for (const char* path : {source, destination}) {
+    if (const Result<void> checked = CheckPathIsNotEmpty(path); !checked) return ReportResult(checked);
+  }
   return fairfs_copy_permissions_at(client, kRootDirectory.value, source, kRootDirectory.value, destination,
                                     call);
 }
