@@ -41,6 +41,8 @@ uint32_t ChooseFileThreadCount() {
                               kFileThreadCount);
 }
 
+TimePoint GetSteadyTime() { return std::chrono::steady_clock::now(); }
+
 void HandleInterruption(int) {
   if (CancellationToken* token = interruption_token) token->Cancel();
 }
@@ -108,12 +110,36 @@ std::optional<int> FindNamedDescriptor(const std::string& path) {
   return std::nullopt;
 }
 
+struct CopySession::Transfers {
+  // Runs on `loop` for as long as the session exists.
+  static void CheckPeriodically(EventLoop& loop, const std::weak_ptr<Transfers>& weak_transfers,
+                                const std::shared_ptr<CancellationToken>& interruption) {
+    const std::shared_ptr<Transfers> transfers = weak_transfers.lock();
+    if (!transfers) return;
+    const std::lock_guard lock(transfers->mutex);
+    if (interruption->IsCancelled()) transfers->monitor.CancelAllTransfers();
+    transfers->monitor.CancelStalledTransfers(GetSteadyTime());
+    loop.ScheduleAfter(kDeadlineCheckInterval, [&loop, weak_transfers, interruption] {
+      CheckPeriodically(loop, weak_transfers, interruption);
+    });
+  }
+
+  std::mutex mutex;
+  StallMonitor monitor{ClientOptions().timeout};
+};
+
 CopySession::CopySession(Client& client, bool keeps_access_times)
     : client_(client),
       options_{.cancellation = std::make_shared<CancellationToken>()},
       keeps_access_times_(keeps_access_times),
+      transfers_(std::make_shared<Transfers>()),
       tasks_(ChooseFileThreadCount()),
       next_temporary_id_(uint64_t{std::random_device()()} << 32) {
+  ClientThread& thread = GetRuntime(client).GetThread(0);
+  thread.Run(
+      [&loop = thread.loop(), transfers = std::weak_ptr(transfers_), interruption = options_.cancellation] {
+        Transfers::CheckPeriodically(loop, transfers, interruption);
+      });
   interruption_token = options_.cancellation.get();
   SetAllocationFailureCleanup(interruption_token);
   for (const int signal_number :
@@ -144,6 +170,18 @@ Result<void> CopySession::CheckInterruption() const {
   if (options_.cancellation->IsCancelled())
     return MakeError(ErrorCode::kCancelled, "interrupted{}", GetAllocationFailure() ? "" : " by a signal");
   return {};
+}
+
+StallMonitor::Transfer CopySession::StartTransfer() const {
+  const std::lock_guard lock(transfers_->mutex);
+  StallMonitor::Transfer transfer = transfers_->monitor.StartTransfer(GetSteadyTime());
+  if (options_.cancellation->IsCancelled()) transfer.cancellation->Cancel();
+  return transfer;
+}
+
+void CopySession::EndTransfer(uint64_t id, Error* error) const {
+  const std::lock_guard lock(transfers_->mutex);
+  transfers_->monitor.EndTransfer(id, error, GetSteadyTime());
 }
 
 std::shared_ptr<void> CopySession::ReserveMemory(uint64_t file_size) {

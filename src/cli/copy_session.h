@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "cli/client_connection.h"
+#include "client/stall_monitor.h"
 #include "common/parallel_tasks.h"
 #include "common/units.h"
 #include "protocol/metadata_context.h"
@@ -61,6 +62,15 @@ class CopySession {
   // Whether reads leave the access times of remote files unchanged.
   bool keeps_access_times() const { return keeps_access_times_; }
   Result<void> CheckInterruption() const;
+  // Returns `transfer(options)`, which reads or writes a remote file. The copy has chosen the depth of its
+  // queue, so the wait for its earlier transfers does not count towards the timeout.
+  template <typename Transfer>
+  auto RunTransfer(Transfer transfer) const {
+    const StallMonitor::Transfer started = StartTransfer();
+    auto result = transfer(CallOptions{kNoTimeout, started.cancellation});
+    EndTransfer(started.id, result ? nullptr : &result.error());
+    return result;
+  }
   // For a copy that has no temporary file, and that may block in a system call.
   void RestoreSignalActions();
 
@@ -86,6 +96,10 @@ class CopySession {
                                const PathReference& destination, std::optional<FileId> renamed_id);
 
  private:
+  struct Transfers;
+
+  StallMonitor::Transfer StartTransfer() const;
+  void EndTransfer(uint64_t id, Error* error) const;
   template <typename Request>
   Result<typename Request::Reply> CallForCleanup(const Request& request, bool waits_for_leader);
   void ShowProgress(const std::stop_token& stop);
@@ -93,6 +107,7 @@ class CopySession {
   Client& client_;
   const CallOptions options_;
   const bool keeps_access_times_;
+  const std::shared_ptr<Transfers> transfers_;
   std::vector<int> handled_signals_;
   std::once_flag leader_wait_flag_;
   ParallelTasks tasks_;

@@ -67,7 +67,8 @@ Result<std::vector<DataRange>> ListRemoteDataRanges(const CopySession& session, 
 }
 
 Result<void> ReadRemote(const CopySession& session, File& file, uint64_t offset, std::span<char> data) {
-  const Result<size_t> length = file.Read(offset, data, session.options());
+  const Result<size_t> length =
+      session.RunTransfer([&](const CallOptions& options) { return file.Read(offset, data, options); });
   if (!length) return ForwardError(length);
   if (*length < data.size()) return MakeShrinkError();
   return {};
@@ -103,7 +104,8 @@ Result<void> UploadChunks(CopySession& session, int input, uint64_t size, const 
           const uint64_t begin = std::max(range->begin, offset);
           extents.push_back({begin, data.subspan(begin - offset, std::min(range->end, end) - begin)});
         }
-        return handle.WriteList(extents, session.options());
+        return session.RunTransfer(
+            [&](const CallOptions& options) { return handle.WriteList(extents, options); });
       });
 }
 
@@ -111,7 +113,8 @@ Result<void> UploadChunks(CopySession& session, int input, uint64_t size, const 
 Result<void> UploadStream(CopySession& session, int input, const struct stat& status,
                           const std::string& local, File& file) {
   const auto write_chunk = [&](uint64_t offset, const Buffer& data) -> Result<void> {
-    FAIRFS_RETURN_IF_ERROR(file.Write(offset, data.view(), session.options()));
+    FAIRFS_RETURN_IF_ERROR(session.RunTransfer(
+        [&](const CallOptions& options) { return file.Write(offset, data.view(), options); }));
     session.CountBytes(data.size());
     return {};
   };
@@ -147,7 +150,9 @@ Result<Buffer> ReadRemoteRange(const CopySession& session, File& file, DataRange
   // The extra byte detects the end of a small file without a large buffer.
   for (uint64_t capacity = std::min(min_length + 1, max_length);; capacity = max_length) {
     const Buffer data = Buffer::Allocate(capacity);
-    const Result<size_t> length = file.Read(range.begin, {data.data(), data.size()}, session.options());
+    const Result<size_t> length = session.RunTransfer([&](const CallOptions& options) {
+      return file.Read(range.begin, {data.data(), data.size()}, options);
+    });
     if (!length) return ForwardError(length);
     if (*length < min_length) return MakeShrinkError();
     if (*length < capacity || capacity == max_length) return data.Slice(0, *length);
@@ -177,6 +182,8 @@ Result<void> DownloadData(CopySession& session, File& file, uint64_t size, int o
   FAIRFS_RETURN_IF_ERROR(extend(size));
   const Result<std::vector<DataRange>> ranges = ListRemoteDataRanges(session, file, size);
   if (!ranges) return ForwardError(ranges);
+  // Only a read updates the access time, and a file without data has no chunk to read.
+  if (size == 0 || ranges->empty()) FAIRFS_RETURN_IF_ERROR(file.Read(0, {}, session.options()));
   const auto reservation = session.ReserveMemory(size);
   return ProcessChunks(session, file, /*is_writable=*/false, size, *ranges,
                        [&](File& handle, uint64_t offset, std::span<char> data) -> Result<void> {

@@ -58,6 +58,8 @@ class Downloader {
     FAIRFS_RETURN_IF_ERROR(CheckSystemCall(output ? 0 : -1, "open", local));
     const Result<FileAttributes> attributes = (*file)->Stat(session_.options());
     if (!attributes) return ForwardError(attributes);
+    // Only a read updates the access time.
+    if (attributes->size == 0) FAIRFS_RETURN_IF_ERROR((*file)->Read(0, {}, session_.options()));
     const auto read_chunk = [&](uint64_t offset) {
       return ReadRemoteRange(session_, **file,
                              {offset, std::min(offset + CopySession::kChunkSize, attributes->size)});

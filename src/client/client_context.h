@@ -10,6 +10,7 @@
 #include "client/deadline_monitor.h"
 #include "client/lease_client.h"
 #include "client/session.h"
+#include "client/stall_monitor.h"
 #include "client/storage_client.h"
 
 namespace fairfs {
@@ -64,6 +65,8 @@ struct ClientContext {
   BaseReader bases{executor, transport, map_cache, storage, {read_ahead_bytes, options.max_read_ahead_bytes}};
   std::map<FileId, std::shared_ptr<SharedFile>> open_files;
   bool has_buffered_writes = false;  // At any time so far.
+  StallMonitor buffered_transfers{options.timeout};
+  bool is_stall_check_scheduled = false;
   // Destroyed first, so that the destruction of a file sends no request.
   ContentsLeases contents_leases{executor, transport, options, map_cache};
 };

@@ -8,10 +8,21 @@ namespace {
 constexpr uint64_t kEntryOverheadBytes = 512;
 // While other writes are in flight, the last entry waits until it has grown to this size.
 constexpr uint64_t kMergedWriteSize = 256 * kKiB;
+// A longer write is divided, because only the end of an entry shows progress.
+constexpr uint64_t kDividedWriteSize = 16 * kMiB;
 // Each entry is a transfer of its own, and a connection has a limited number of pending calls.
 constexpr size_t kMaxInFlightEntryCount = 4096;
 // A storage server also refuses a conditional write if it has just defragmented the range.
 constexpr uint32_t kMaxAttemptCount = 100;
+
+void ScheduleStallCheck(ClientContext& context) {
+  if (context.buffered_transfers.IsEmpty() || std::exchange(context.is_stall_check_scheduled, true)) return;
+  context.executor.ScheduleAfter(kDeadlineCheckInterval, [&context] {
+    context.is_stall_check_scheduled = false;
+    context.buffered_transfers.CancelStalledTransfers(context.executor.GetTime());
+    ScheduleStallCheck(context);
+  });
+}
 
 }  // namespace
 
@@ -24,7 +35,14 @@ void WriteBehindBuffer::Write(const std::shared_ptr<SharedFile>& file, std::shar
                          extents = std::vector(extents.begin(), extents.end()),
                          done = std::move(done)](Result<void> admitted) mutable {
     if (admitted) {
-      for (const WriteExtent& extent : extents) AddExtent(handle, grant, extent);
+      for (WriteExtent extent : extents) {
+        while (extent.data.size() > 2 * kDividedWriteSize) {
+          const uint64_t length = kDividedWriteSize - extent.offset % kMaxStripeUnit;
+          AddExtent(handle, grant, {extent.offset, extent.data.first(length)});
+          extent = {extent.offset + length, extent.data.subspan(length)};
+        }
+        AddExtent(handle, grant, extent);
+      }
       SendEntries(file);
     }
     file->context.PostResult(std::move(done), std::move(admitted));
@@ -115,9 +133,14 @@ void WriteBehindBuffer::SendEntry(const std::shared_ptr<SharedFile>& file,
     const WriteExtent extent{entry->offset, entry->data};
     // Overlapping entries are sent in turn, and another client's open waits for all of a revoked grant.
     const bool may_be_paced = !entry->grant || !entry->grant->is_revoked();
+    const StallMonitor::Transfer transfer =
+        file->context.buffered_transfers.StartTransfer(file->context.executor.GetTime());
+    ScheduleStallCheck(file->context);
     StartWrite(
-        {file, entry->handle}, {&extent, 1}, file->context.metadata.MakeDeadline({}),
-        [this, file, entry](Result<void> result) {
+        {file, entry->handle}, {&extent, 1}, {.cancellation = transfer.cancellation},
+        [this, file, entry, id = transfer.id](Result<void> result) {
+          file->context.buffered_transfers.EndTransfer(id, result ? nullptr : &result.error(),
+                                                       file->context.executor.GetTime());
           if (!result && result.error().code == ErrorCode::kAlreadyExists) {
             if (++entry->attempt_count < kMaxAttemptCount) return SendEntry(file, entry);
             result.error().code = ErrorCode::kIoError;
