@@ -97,7 +97,7 @@ class MigrationShareTest : public testing::Test {
 
 TEST_F(MigrationShareTest, LimitedJobsLeaveSlotsToAnotherJob) {
   StartCluster(/*server_count=*/2);
-  for (const char* job : {"first", "second", "third", "fourth"}) {
+  for (const char* job : {"1st", "2nd", "3rd", "4th", "5th", "6th", "7th", "8th"}) {
     for (int count = 0; count < 24; ++count) PutFile(job, 2 * kMiB);
     Call(SetJobRequest{.name = job, .limit_bytes_per_s = 16 * kKiB});
   }
@@ -129,7 +129,7 @@ TEST_F(MigrationShareTest, CommandsOfALimitedJobLeaveSlotsToAnotherJob) {
 TEST_F(MigrationShareTest, LimitedJobsLeaveMemoryToAnotherJob) {
   StartCluster(/*server_count=*/2, /*is_automatic=*/false);
   std::vector<std::pair<std::string, FileId>> files;
-  for (const char* job : {"first", "second"}) {
+  for (const char* job : {"first", "second", "third", "fourth"}) {
     for (int count = 0; count < 16; ++count) files.emplace_back(job, PutFile(job, 33 * kMiB));
     Call(SetJobRequest{.name = job, .limit_bytes_per_s = kMiB});
   }
@@ -159,8 +159,8 @@ TEST_F(MigrationShareTest, MigrationOfALimitedJobUsesItsLimitAndDelaysNoSmallWri
 
 TEST_F(MigrationShareTest, RewritesOfALimitedJobLeaveCommandsToAnotherJob) {
   StartCluster(/*server_count=*/2);
-  std::vector<FileId> files;
-  for (int count = 0; count < 80; ++count) files.push_back(PutFile("archive", kMiB));
+  std::vector<FileId> files(80);
+  for (FileId& file : files) file = PutFile("archive", kMiB);
   files.push_back(PutFile("other", kMiB));
   for (const FileId file : files) ASSERT_OK(RunCommand("admin", file, /*timeout=*/5s));
   Call(SetJobRequest{.name = "archive", .limit_bytes_per_s = 16 * kKiB});
