@@ -1,9 +1,11 @@
 """A minimal client of docs/wire-format.md that authenticates with MUNGE as the calling uid."""
 import ctypes
 import os
+import re
 import socket
 import struct
 import tomllib
+from pathlib import Path
 
 ISAL = ctypes.CDLL("libisal.so.2")
 MUNGE = ctypes.CDLL("libmunge.so.2")
@@ -12,6 +14,8 @@ MUNGE_OPT_SOCKET = 8
 REQUEST_KIND, ERROR_KIND, HANDSHAKE_KIND = 1, 3, 4
 ROOT_INODE = 1
 WIRE_VERSION = 5
+PINS = (Path(__file__).resolve().parents[3] / f"formats/pins/wire-{WIRE_VERSION}.txt").read_text()
+TAG_SIZE = len(re.search(r"^RequestTag default: (\w+)$", PINS, re.MULTILINE)[1]) // 2
 
 
 def compute_checksum(data):
@@ -115,6 +119,10 @@ class Session:
             credentials + pack_sized(job) + pack("QQQQB", self.client_id, self.sequence, self.sequence, 0, 0)
         )
 
+    def pack_tag(self, file):
+        """Return a RequestTag for the job of the file's capability."""
+        return (file["capability"][8:16] + pack("QIQQ", 0, 1, 0, self.client_id)).ljust(TAG_SIZE, b"\0")
+
     def call(self, message_type, fields=b"", **context):
         return self.connection.call(message_type, self.pack_context(**context) + fields)
 
@@ -160,7 +168,7 @@ class Session:
     def read_first_bytes(self, file, length):
         disk_id, epoch, address = self.find_primary(file["groups"][0])
         target = pack("IQIIIQ", file["groups"][0], file["inode"], 0, disk_id, epoch, file["generation"])
-        tag = file["capability"][8:16] + pack("QIQQQQQQQ", 0, 1, 0, self.client_id, 0, 0, 0, 0, 0)
+        tag = self.pack_tag(file)
         target += file["capability"] + pack("IBQQBB", 65536, 0, 0, 2**64 - 1, 0, 0)
         body = target + tag + pack("QIIBBB", 0, length, 0, 0, 0, 0)
         code, reply_body, payload = Connection(self.cluster_directory, address).call(101, body)
