@@ -130,6 +130,7 @@ class ModelCluster {
   void ReconnectServer(ServerId server) { disconnected_hosts_.erase(GetHostName(server)); }
   // Limits each direction of the link of `server`, which is unlimited until the first call.
   void SetLinkRate(ServerId server, double bytes_per_s) { links_.SetRate(GetHostName(server), bytes_per_s); }
+  void SetHostLinkRate(const std::string& host, double bytes_per_s) { links_.SetRate(host, bytes_per_s); }
   // The bytes that have entered the limited link of `server` towards it.
   uint64_t GetReceivedBytes(ServerId server) const { return links_.GetReceivedBytes(GetHostName(server)); }
   void SetSlowFactor(ServerId server, double factor) {
@@ -139,6 +140,7 @@ class ModelCluster {
   ClientCore& AddClient() {
     return AddClient(AddTransport(executor_, fmt::format("client{}", clients_.size())));
   }
+  ClientCore& AddClient(const std::string& host) { return AddClient(AddTransport(executor_, host)); }
   ClientCore& AddClient(Transport& transport) {
     return clients_.emplace_back(executor_, transport, ClientCoreOptions{{kMetadataAddress}});
   }

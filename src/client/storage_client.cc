@@ -288,6 +288,11 @@ void StorageClient::RequestCredit(PendingRequest& pending, Channel& channel) {
 
 void StorageClient::HandleCreditReply(PendingRequest& pending, Channel& channel,
                                       Result<WithPayload<CreditReply>> reply) {
+  if (reply && reply->body.deferral) {
+    channel.in_flight_bytes -= pending.request.length;
+    channel.window_bytes = reply->body.deferral->window_bytes;
+    return HandleDeferral(pending, channel, reply->body.deferral->retry_delay);
+  }
   if (reply && reply->body.credit_id == 0) {
     pending.last_failure = "the job waits for its share of the server's link";
     return RequestCredit(pending, channel);

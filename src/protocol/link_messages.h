@@ -9,6 +9,7 @@ namespace fairfs {
 struct CreditReply {
   uint64_t credit_id = 0;  // For RequestTag::credit_id, or 0 if the request has not had its turn yet.
   LinkNotice link;
+  std::optional<ServiceReceipt> deferral;  // If set, the disk would defer the write, so it gets no credit.
 };
 
 // A server answers a request for credit within this time.

@@ -27,6 +27,7 @@ struct RequestTag {
   uint64_t written_bytes = 0;  // For a write: the total length of the earlier writes through its handle.
   uint64_t credit_id = 0;      // Of the link credit that the receiver has granted for the payload, or 0.
   TimePoint send_time;         // Of the payload, estimated on the receiver's clock. Zero if unknown.
+  bool is_local = false;       // Set by the receiver: the sender runs on its host.
 };
 
 // What a reply says about the link of the server that sends it. See link_messages.h.

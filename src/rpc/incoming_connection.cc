@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <iterator>
 
+#include "rpc/socket.h"
+
 namespace fairfs {
 namespace {
 
@@ -20,9 +22,14 @@ IncomingConnection::IncomingConnection(Reactor& reactor, const TransportOptions&
 
 IncomingConnection::~IncomingConnection() { reactor().CancelTimer(stall_timer_); }
 
-void IncomingConnection::Start(FileDescriptor socket) { Attach(std::move(socket)); }
+void IncomingConnection::Start(FileDescriptor socket) {
+  const auto get_host = [](const Address& address) { return address.substr(0, address.rfind(':')); };
+  peer_.is_local = get_host(peer_address_) == get_host(GetSocketAddress(socket.get(), SocketEnd::kLocal));
+  Attach(std::move(socket));
+}
 
 void IncomingConnection::HandleEstablishment(Peer peer) {
+  peer.is_local = peer_.is_local;
   peer_ = std::move(peer);
   if (!peer_.IsTrusted() && options().authenticator && options().authenticator->HasGroupLookup()) {
     group_lookup_time_ = reactor().GetTime();

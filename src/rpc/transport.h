@@ -40,6 +40,7 @@ struct Peer {
   uint32_t gid = 0;
   std::vector<uint32_t> groups;  // Supplementary groups, sorted, on servers that look them up.
   bool is_node = false;          // Holds the node key, as root on a compute node does.
+  bool is_local = false;         // Runs on this host.
 
   // Whether it may act for any user and reach any file, as root's mount must.
   bool IsTrusted() const { return is_server || is_node; }

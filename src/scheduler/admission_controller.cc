@@ -49,6 +49,12 @@ std::optional<ServiceReceipt> AdmissionController::AdmitCopy(const RequestTag& t
   return ReserveOrDefer(tag, /*is_write=*/true, bytes);
 }
 
+std::optional<ServiceReceipt> AdmissionController::FindWriteDeferral(const RequestTag& tag, uint64_t bytes) {
+  std::optional<ServiceReceipt> deferral = Admit(tag, /*is_write=*/true, bytes);
+  if (!deferral) CancelWrite(tag.job, bytes);
+  return deferral;
+}
+
 std::optional<ServiceReceipt> AdmissionController::ReserveOrDefer(const RequestTag& tag, bool is_write,
                                                                   uint64_t bytes) {
   const TimePoint now = executor_.GetTime();

@@ -21,6 +21,8 @@ class AdmissionController {
   bool AdmitCacheHit(uint64_t bytes);
   // The same for the copy of a write that another disk has admitted. It needs no Release.
   std::optional<ServiceReceipt> AdmitCopy(const RequestTag& tag, uint64_t bytes);
+  // Returns what Admit would for a write, without admitting it.
+  std::optional<ServiceReceipt> FindWriteDeferral(const RequestTag& tag, uint64_t bytes);
   // Must be called once for each admitted request, with the same arguments, when it completes or fails.
   // Returns the value for ServiceReceipt::window_bytes.
   uint64_t Release(const RequestTag& tag, bool is_write, uint64_t bytes);

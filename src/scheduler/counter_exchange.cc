@@ -18,7 +18,6 @@ constexpr Duration kCallTimeout = 300ms;
 constexpr Duration kSiblingTimeout = 1s;
 // Beyond this count, a reply keeps the jobs with the most service.
 constexpr size_t kMaxJobCount = 16384;
-constexpr double kReservedLinkWeight = 1e9;  // A job below its reservation goes first.
 
 bool IsValidUsage(const UsageList& usage) {
   const auto is_valid_rate = [](float rate) { return rate >= 0 && rate < 1e18F; };
@@ -285,7 +284,7 @@ LinkShare CounterExchange::GetLinkShare(JobId job, PoolId pool) const {
     if (const JobUsage* usage = FindUsage(each_pool.average_usage, job))
       share.cluster_bytes_per_s += usage->bytes_per_s;
   }
-  if (share.cluster_bytes_per_s < settings.reservation_bytes_per_s) share.weight = kReservedLinkWeight;
+  share.is_below_reservation = share.cluster_bytes_per_s < settings.reservation_bytes_per_s;
   return share;
 }
 

@@ -52,7 +52,7 @@ void CreditQueue::ExpireCredits() {
     const auto entry = credits_.find(overdue_ids_.front());
     if (entry == credits_.end()) continue;
     if (now_ - entry->second.grant_time < kOverdueCreditLifetime) break;
-    credits_.erase(entry);
+    RemoveCredit(entry->first);
   }
 }
 
@@ -92,7 +92,16 @@ CreditQueue::Job& CreditQueue::TouchJob(const LinkShare& share) {
   if (is_new) job.grant_time = now_;
   job.share = share;
   job.use_time = now_;
+  if (share.is_below_reservation) SetTag(job, std::min(job.tag, virtual_time_));
   return job;
+}
+
+void CreditQueue::MarkBelowReservation(JobId id) {
+  const auto entry = jobs_.find(id);
+  if (entry == jobs_.end()) return;
+  LinkShare share = entry->second.share;
+  share.is_below_reservation = true;
+  TouchJob(share);
 }
 
 // As at a disk, a tag advances with the job's service in the whole cluster. The bound is the ratio for an
@@ -100,11 +109,15 @@ CreditQueue::Job& CreditQueue::TouchJob(const LinkShare& share) {
 void CreditQueue::Charge(Job& job, uint64_t size) {
   job.rate.Add(static_cast<double>(size), now_);
   job.grant_time = now_;
-  if (!NeedsCredit()) return;
+  if (!NeedsCredit() || job.share.is_below_reservation) return;
   const double multiplier =
       std::clamp<double>(job.share.cluster_bytes_per_s / job.rate.Get(now_), 1, job.share.server_count);
+  SetTag(job, job.tag + multiplier * static_cast<double>(size) / job.share.weight);
+}
+
+void CreditQueue::SetTag(Job& job, double tag) {
   backlogged_jobs_.erase({job.tag, job.share.job});
-  job.tag += multiplier * static_cast<double>(size) / job.share.weight;
+  job.tag = tag;
   if (!job.requests.empty()) backlogged_jobs_.emplace(job.tag, job.share.job);
 }
 
@@ -141,18 +154,28 @@ std::optional<uint64_t> CreditQueue::GrantNext() {
   job.is_copy_next = !request.is_copy;
   Charge(job, request.size);
   unconfirmed_bytes_ += request.size;
-  if (request.is_returned) {
-    if (credits_.empty()) progress_time_ = now_;
-    const std::optional<ClientId> client = request.is_copy ? std::nullopt : std::optional(request.client);
-    const auto window_bytes = static_cast<uint64_t>(GetLinkFraction(client) * request.size) + 1;
-    credits_.emplace(request.id, Credit{request.size, now_, client, window_bytes});
-    granted_ids_.push_back(request.id);
-    granted_bytes_ += window_bytes;
-  }
+  if (request.is_returned)
+    AddCredit(request.id, request.size, request.is_copy ? std::nullopt : std::optional(request.client));
   return request.id;
 }
 
-void CreditQueue::RemoveCredit(uint64_t id) { granted_bytes_ -= credits_.extract(id).mapped().window_bytes; }
+void CreditQueue::AddCredit(uint64_t id, uint64_t size, std::optional<ClientId> client) {
+  if (credits_.empty()) progress_time_ = now_;
+  const auto window_bytes = static_cast<uint64_t>(GetLinkFraction(client) * size) + 1;
+  credits_.emplace(id, Credit{size, now_, client, window_bytes});
+  granted_ids_.push_back(id);
+  granted_bytes_ += window_bytes;
+  if (client) ++transits_.try_emplace(*client, Transit{0, now_}).first->second.credit_count;
+}
+
+void CreditQueue::RemoveCredit(uint64_t id) {
+  const Credit credit = credits_.extract(id).mapped();
+  granted_bytes_ -= credit.window_bytes;
+  if (!credit.client) return;
+  const auto transit = transits_.find(*credit.client);
+  transit->second.progress_time = now_;
+  if (--transit->second.credit_count == 0) transits_.erase(transit);
+}
 
 bool CreditQueue::Return(uint64_t id) {
   const auto entry = credits_.find(id);
@@ -222,10 +245,16 @@ double CreditQueue::ComputeMeanLatencySeconds() const {
   return latency_sum_rate_.Get(now_) / std::max(sample_rate_.Get(now_), 0.1);
 }
 
-Duration CreditQueue::PredictWait(JobId job) const {
+// The link's latency may be that of a slow client, so it counts only as far as `client` has shared it.
+Duration CreditQueue::PredictWait(JobId job, ClientId client) const {
   if (!NeedsCredit()) return {};
   const Duration silence = granted_bytes_ == 0 ? 0s : now_ - progress_time_;
-  double wait_s = kTransitWeight * ConvertToSeconds(std::max(window_.latency(), silence));
+  Duration own_latency{};
+  if (const auto entry = clients_.find(client); entry != clients_.end()) own_latency = entry->second.latency;
+  if (const auto entry = transits_.find(client); entry != transits_.end())
+    own_latency = std::max(own_latency, now_ - entry->second.progress_time);
+  double wait_s =
+      kTransitWeight * ConvertToSeconds(std::min(own_latency, std::max(window_.latency(), silence)));
   if (const auto entry = jobs_.find(job); entry != jobs_.end())
     wait_s += static_cast<double>(entry->second.waiting_bytes) / (entry->second.rate.Get(now_) + 1);
   return ConvertFromSeconds(std::min(wait_s, ConvertToSeconds(kMaxPredictedWait)));

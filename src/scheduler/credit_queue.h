@@ -21,6 +21,7 @@ struct LinkShare {
   double weight = 1;
   double cluster_bytes_per_s = 0;  // The job's service on all servers.
   uint32_t server_count = 1;
+  bool is_below_reservation = false;  // The job then goes first, and its tag does not advance.
 };
 
 struct CreditRequest {
@@ -51,6 +52,8 @@ class CreditQueue {
   void Enqueue(const CreditRequest& request);
   // Returns the id of a request that is granted now.
   std::optional<uint64_t> GrantNext();
+  // Lasts until the job's next request. Ignores an unknown `id`.
+  void MarkBelowReservation(JobId id);
   // The payload has arrived. Returns false for an unknown `id`.
   bool Return(uint64_t id);
   // Withdraws a request, or returns credit that was not used. Ignores an unknown `id`.
@@ -61,8 +64,8 @@ class CreditQueue {
 
   // Returns how much later than the job's next request one with `start_time` would be granted.
   Duration GetLag(JobId job, TimePoint start_time) const;
-  // Returns the time until a new payload of `job` would have arrived.
-  Duration PredictWait(JobId job) const;
+  // Returns the time until a new payload of `job` would have arrived at `client`.
+  Duration PredictWait(JobId job, ClientId client) const;
   LinkLoad GetLoad() const;
 
  private:
@@ -109,11 +112,19 @@ class CreditQueue {
     TimePoint sample_time;
   };
 
+  // The unreturned credit of one client.
+  struct Transit {
+    size_t credit_count = 0;
+    TimePoint progress_time;
+  };
+
   // Returns the part of the client's latency that this link explains, which is 1 unless the client is slow.
   double GetLinkFraction(std::optional<ClientId> id) const;
   Job& TouchJob(const LinkShare& share);
   void Charge(Job& job, uint64_t size);
+  void SetTag(Job& job, double tag);
   CreditRequest RemoveRequest(uint64_t id);
+  void AddCredit(uint64_t id, uint64_t size, std::optional<ClientId> client);
   void RemoveCredit(uint64_t id);
   void RecordClientLatency(ClientId id, uint64_t size, Duration latency);
   void RecordArrival(std::optional<ClientId> client, uint64_t size, std::optional<Duration> latency);
@@ -139,6 +150,7 @@ class CreditQueue {
   uint64_t unconfirmed_bytes_ = 0;
   TimePoint progress_time_;  // When credit was last returned, or granted after a pause.
   absl::flat_hash_map<ClientId, Client> clients_;
+  absl::flat_hash_map<ClientId, Transit> transits_;
   // The lowest Client::latency since the last rebasing, and in the interval before.
   Duration min_client_latency_ = Duration::max();
   Duration last_min_client_latency_ = Duration::max();

@@ -53,7 +53,8 @@ ChunkReadService::ChunkReadService(Executor& executor, Transport& transport, Dis
       admitter_(admitter),
       find_disk_(std::move(find_disk)) {
   dispatcher.RegisterWithPayload<ReadChunkRequest>(
-      [this](const Peer& peer, const ReadChunkRequest& request, const Buffer&, auto done) {
+      [this](const Peer& peer, ReadChunkRequest request, const Buffer&, auto done) {
+        request.tag.is_local = peer.is_local;
         Result<void> allowed = CheckAccess(peer, request.capability, request.file, request.tag.job);
         if (allowed)
           allowed = capability_key_.CheckGrant(peer, request.grant, request.file, request.chunk.base);

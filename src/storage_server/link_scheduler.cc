@@ -53,8 +53,7 @@ LinkScheduler::LinkScheduler(Executor& executor, Transport& transport, Dispatche
 }
 
 uint64_t LinkScheduler::AddWaiter(Waiter waiter) {
-  last_id_ += ServerLink::kMaxShardCount;
-  waiters_.emplace_hint(waiters_.end(), last_id_, std::move(waiter));
+  waiters_.emplace_hint(waiters_.end(), AllocateId(), std::move(waiter));
   if (!std::exchange(is_check_scheduled_, true))
     executor_.ScheduleAfter(kCheckInterval, [this] { CheckWaiters(); });
   return last_id_;
@@ -73,7 +72,9 @@ bool LinkScheduler::EndWaiter(uint64_t id, std::optional<uint64_t> result) {
 void LinkScheduler::CheckWaiters() {
   const TimePoint now = executor_.GetTime();
   std::vector<std::pair<uint64_t, std::optional<uint64_t>>> results;
+  absl::btree_set<std::pair<LinkDirection, JobId>> waiting_jobs;
   for (const auto& [id, waiter] : waiters_) {
+    if (waiter.direction) waiting_jobs.emplace(*waiter.direction, waiter.job);
     if (waiter.is_obsolete && waiter.is_obsolete()) {
       results.emplace_back(id, 0);
     } else if (now >= waiter.deadline) {
@@ -81,6 +82,11 @@ void LinkScheduler::CheckWaiters() {
     }
   }
   for (const auto& [id, result] : results) EndWaiter(id, result);
+  // A job whose requests all wait may have fallen below its reservation since the last one.
+  for (const auto& [direction, job] : waiting_jobs) {
+    if (counters_.GetLinkShare(job, PoolId()).is_below_reservation)
+      link_.UseQueue(direction, now, [id = job](CreditQueue& queue) { queue.MarkBelowReservation(id); });
+  }
   for (const LinkDirection direction : {LinkDirection::kReceive, LinkDirection::kSend})
     link_.UseQueue(direction, now, [](const CreditQueue&) {});  // Replaces overdue credit.
   is_check_scheduled_ = !waiters_.empty();
@@ -96,6 +102,7 @@ CreditRequest LinkScheduler::BuildRequest(const RequestTag& tag, PoolId pool, ui
 
 void LinkScheduler::Enqueue(LinkDirection direction, CreditRequest request, Waiter waiter) {
   waiter.direction = direction;
+  waiter.job = request.share.job;
   request.id = AddWaiter(std::move(waiter));
   link_.UseQueue(direction, executor_.GetTime(), [&](CreditQueue& queue) { queue.Enqueue(request); });
 }
@@ -111,15 +118,30 @@ void LinkScheduler::GrantWriteCredit(ServedDisk& disk, GroupReplica& replica,
     return done(MakeError(ErrorCode::kStaleGeneration, "generation {} of file {} is outdated",
                           request.target.generation, request.target.object.file));
   }
+  if (BypassesLink(request.tag)) return done(CreditReply{AllocateId(), BuildNotice()});
+  const Predicate is_obsolete = std::bind_front(IsObsolete, replica.weak_from_this(), request.target);
+  auto send_reply = [this, &disk, tag = request.tag, size = request.size, is_obsolete,
+                     start_time = executor_.GetTime(),
+                     needs_copy_credit = MustDelayCopy(replica, request.size),
+                     done = std::move(done)](std::optional<uint64_t> credit_id) mutable {
+    const TimePoint now = executor_.GetTime();
+    CreditReply reply{credit_id.value_or(0), BuildNotice()};
+    reply.link.needs_credit |= needs_copy_credit;
+    // `disk` exists as long as its replica is in use.
+    if (reply.credit_id != 0 && link_.IsLimited(LinkDirection::kReceive) && !is_obsolete()) {
+      tag.client_wait = now - ComputeStartTime(tag, start_time);
+      reply.deferral = disk.admission().FindWriteDeferral(tag, size);
+    }
+    if (reply.deferral) {
+      link_.UseQueue(LinkDirection::kReceive, now,
+                     [id = std::exchange(reply.credit_id, 0)](CreditQueue& queue) { queue.Cancel(id); });
+    }
+    done(reply);
+  };
   AcquireWriteCredit(BuildRequest(request.tag, disk.queue().pool(), request.size), GetSecondary(replica),
                      {.deadline = executor_.GetTime() + kMaxCreditWait,
-                      .is_obsolete = std::bind_front(IsObsolete, replica.weak_from_this(), request.target),
-                      .done = [this, needs_copy_credit = MustDelayCopy(replica, request.size),
-                               done = std::move(done)](std::optional<uint64_t> credit_id) mutable {
-                        CreditReply reply{credit_id.value_or(0), BuildNotice()};
-                        reply.link.needs_credit |= needs_copy_credit;
-                        done(reply);
-                      }});
+                      .is_obsolete = is_obsolete,
+                      .done = std::move(send_reply)});
 }
 
 void LinkScheduler::AcquireWriteCredit(const CreditRequest& request, DiskId secondary, Waiter waiter) {
@@ -151,7 +173,7 @@ void LinkScheduler::GrantCopyCredit(ServedDisk& disk, const CopyCreditRequest& c
 }
 
 void LinkScheduler::RecordPayload(ServedDisk& disk, const RequestTag& tag, uint64_t size) {
-  if (size < kMinCreditSize) return;
+  if (size < kMinCreditSize || BypassesLink(tag)) return;
   const TimePoint now = executor_.GetTime();
   std::optional<Duration> latency;
   if (tag.send_time != TimePoint() && tag.send_time > now - kMaxLatencySample && tag.send_time < now + 1s)
@@ -223,7 +245,8 @@ void LinkScheduler::RequestCopyCredit(const std::weak_ptr<GroupReplica>& weak_re
 }
 
 std::optional<ServiceReceipt> LinkScheduler::DeferRead(const RequestTag& tag, uint64_t size) {
-  if (size < kMinCreditSize || !link_.IsLimited(LinkDirection::kSend)) return std::nullopt;
+  if (size < kMinCreditSize || !link_.IsLimited(LinkDirection::kSend) || BypassesLink(tag))
+    return std::nullopt;
   const TimePoint now = executor_.GetTime();
   const Duration lag = link_.UseQueue(LinkDirection::kSend, now, [&](const CreditQueue& queue) {
     return queue.GetLag(tag.job, ComputeStartTime(tag, now));
@@ -232,7 +255,7 @@ std::optional<ServiceReceipt> LinkScheduler::DeferRead(const RequestTag& tag, ui
   if (lag <= kMaxReadLag && (lag == 0s || waiting_payload_bytes_ < kMaxWaitingPayloadBytes))
     return std::nullopt;
   ServiceReceipt receipt = BuildDeferral(lag - kMaxReadLag / 2);
-  receipt.link = BuildReadNotice(tag.job);
+  receipt.link = BuildReadNotice(tag);
   return receipt;
 }
 
@@ -265,11 +288,12 @@ LinkNotice LinkScheduler::BuildNotice() const {
   return {.needs_credit = link_.IsLimited(LinkDirection::kReceive), .server_time = executor_.GetTime()};
 }
 
-LinkNotice LinkScheduler::BuildReadNotice(JobId job) {
+LinkNotice LinkScheduler::BuildReadNotice(const RequestTag& tag) {
   LinkNotice notice = BuildNotice();
-  if (!link_.IsLimited(LinkDirection::kSend)) return notice;
-  notice.reply_wait = link_.UseQueue(LinkDirection::kSend, notice.server_time,
-                                     [job](const CreditQueue& queue) { return queue.PredictWait(job); });
+  if (!link_.IsLimited(LinkDirection::kSend) || BypassesLink(tag)) return notice;
+  notice.reply_wait = link_.UseQueue(LinkDirection::kSend, notice.server_time, [&](const CreditQueue& queue) {
+    return queue.PredictWait(tag.job, tag.note.client);
+  });
   return notice;
 }
 

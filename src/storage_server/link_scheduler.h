@@ -45,7 +45,7 @@ class LinkScheduler {
                                          Callback<WithPayload<Reply>> done);
 
   LinkNotice BuildNotice() const;
-  LinkNotice BuildReadNotice(JobId job);
+  LinkNotice BuildReadNotice(const RequestTag& tag);
   ServiceReceipt BuildDeferral(Duration retry_delay) const;
   LinkLoad GetLoad();
 
@@ -57,8 +57,11 @@ class LinkScheduler {
     Predicate is_obsolete;                   // May be null.
     CreditCallback done;                     // Gets 0 if it is obsolete, and nothing at the deadline.
     std::optional<LinkDirection> direction;  // Of its queue, if it is in one.
+    JobId job;                               // Set with `direction`.
   };
 
+  bool BypassesLink(const RequestTag& tag) { return link_.BypassesLink(tag.is_local, executor_.GetTime()); }
+  uint64_t AllocateId() { return last_id_ += ServerLink::kMaxShardCount; }
   uint64_t AddWaiter(Waiter waiter);
   // Returns false if the waiter has already ended.
   bool EndWaiter(uint64_t id, std::optional<uint64_t> result);
@@ -93,14 +96,15 @@ Callback<WithPayload<Reply>> LinkScheduler::PaceReply(ServedDisk& disk, const Re
   return [this, tag, pool = disk.queue().pool(),
           done = std::move(done)](Result<WithPayload<Reply>> reply) mutable {
     const uint64_t size = reply ? reply->payload.size() : 0;
-    if (size < kMinCreditSize || TrySkipQueue(tag.job, pool, size)) return done(std::move(reply));
+    if (size < kMinCreditSize || BypassesLink(tag) || TrySkipQueue(tag.job, pool, size))
+      return done(std::move(reply));
     AcquireReplyCredit(tag, pool, size,
-                       [this, job = tag.job, start_time = executor_.GetTime(), reply = std::move(*reply),
+                       [this, tag, start_time = executor_.GetTime(), reply = std::move(*reply),
                         done = std::move(done)](std::optional<uint64_t> credit_id) mutable {
                          if (!credit_id) reply = {{BuildDeferral(/*retry_delay=*/{})}};
                          ServiceReceipt& receipt = reply.body.receipt;
                          receipt.queue_time += executor_.GetTime() - start_time;
-                         receipt.link = BuildReadNotice(job);
+                         receipt.link = BuildReadNotice(tag);
                          receipt.link.credit_id = credit_id.value_or(0);
                          done(std::move(reply));
                        });

@@ -53,6 +53,16 @@ class ServerLink {
     return directions_[static_cast<size_t>(direction)].is_limited;
   }
 
+  // Whether a payload is left out of the queues because it does not cross the link. Where all peers are on
+  // this host, the queues share its CPU time instead.
+  bool BypassesLink(bool is_local, TimePoint now) {
+    constexpr Duration kRemoteUseLifetime = 10s;
+    if (is_local) return now < remote_use_end_time_.load();
+    if (now + kRemoteUseLifetime / 2 > remote_use_end_time_.load())
+      remote_use_end_time_ = now + kRemoteUseLifetime;
+    return false;
+  }
+
   static constexpr uint64_t kMaxShardCount = 65536;  // Each has a port.
 
  private:
@@ -61,6 +71,7 @@ class ServerLink {
     alignas(64) std::atomic<bool> is_limited = false;  // For readers without the lock.
   };
 
+  std::atomic<TimePoint> remote_use_end_time_ = TimePoint::min();
   std::mutex mutex_;
   std::array<Direction, 2> directions_;
   std::vector<GrantHandler> handlers_;

@@ -242,6 +242,7 @@ void StorageShard::RegisterGroupHandler(Handler handler) {
           peer, request.target.capability, GetAccessRequest(request), executor_.GetWallTime());
       if (!allowed) return done(ForwardError(allowed));
     }
+    if constexpr (requires { request.tag.is_local; }) request.tag.is_local = peer.is_local;
     if (ClearRelayFlag(request))
       return RelayToMember(transport_, map(), request, std::move(payload), std::move(done));
     RouteToReplica(handler, /*may_refresh=*/true, std::move(request), std::move(payload), std::move(done));
@@ -382,7 +383,7 @@ void StorageShard::RegisterClientHandlers() {
         // Otherwise the request could wait for admission at both replicas.
         if (request.may_divert && disk.queue().IsBottleneck(request.tag.job))
           return done(WithPayload<ReadReply>{{.receipt = {.is_bottleneck = true}, .is_redirected = true}});
-        if (const LinkNotice notice = link_.BuildReadNotice(request.tag.job);
+        if (const LinkNotice notice = link_.BuildReadNotice(request.tag);
             request.max_reply_wait && notice.reply_wait > *request.max_reply_wait)
           return done(WithPayload<ReadReply>{{.receipt = {.link = notice}, .is_redirected = true}});
         if (replica.ShouldRedirect(request)) return done(WithPayload<ReadReply>{{.is_redirected = true}});

@@ -79,7 +79,9 @@ class MemoryNetwork::Endpoint final : public Transport {
         });
         continue;
       }
-      server->ScheduleDelivery(delivery, [handler = listener->second.handler, request, peer = identity_,
+      Peer peer = identity_;
+      peer.is_local = server->host_ == host_;
+      server->ScheduleDelivery(delivery, [handler = listener->second.handler, request, peer = std::move(peer),
                                           caller_id = id_, call_id](Endpoint& self) mutable {
         (*handler)(peer, std::move(request), self.MakeReplyCallback(caller_id, call_id));
       });

@@ -24,6 +24,8 @@ struct LinkJob {
   uint64_t request_size = 64 * kKiB;
   Duration think_time{};
   uint64_t reservation_bytes_per_s = 0;
+  uint64_t limit_bytes_per_s = 0;
+  std::string host;  // Of all its clients. By default, each has its own.
 
   std::vector<std::shared_ptr<FileHandle>> handles;
   std::string buffer;
@@ -47,12 +49,13 @@ class LinkSchedulingTest : public testing::Test {
     LinkJob& job = jobs_.emplace_back(std::move(settings));
     job.buffer.resize(job.request_size);
     for (uint32_t index = 0; index < job.client_count; ++index) {
-      ClientCore& client = cluster_.AddClient();
+      ClientCore& client = job.host.empty() ? cluster_.AddClient() : cluster_.AddClient(job.host);
       if (index == 0) {
         EXPECT_OK(WaitForResult<JobSettings>(executor_, [&](auto done) {
           client.CallMetadata(SetJobRequest{.name = job.name,
                                             .weight = job.weight,
-                                            .reservation_bytes_per_s = job.reservation_bytes_per_s},
+                                            .reservation_bytes_per_s = job.reservation_bytes_per_s,
+                                            .limit_bytes_per_s = job.limit_bytes_per_s},
                               {}, std::move(done));
         }));
       }
@@ -151,6 +154,66 @@ TEST_F(LinkSchedulingTest, ReservationPrecedesWeight) {
   executor_.RunFor(3s);
   Measure(5s);
   EXPECT_GT(GetRate(reserved), 0.8 * 8 * kMiB);
+}
+
+TEST_F(LinkSchedulingTest, ReaderKeepsItsReservationBesideAFarHeavierOne) {
+  const LinkJob& reserved = AddJob({.name = "reserved",
+                                    .rank_count = 16,
+                                    .request_size = 256 * kKiB,
+                                    .reservation_bytes_per_s = 16 * kMiB});
+  AddJob({.name = "heavy", .weight = 100, .rank_count = 32, .request_size = 256 * kKiB});
+  StartJobs();
+  executor_.RunFor(3s);
+  Measure(10s);
+  EXPECT_GT(GetRate(reserved), 0.9 * 16 * kMiB);
+}
+
+TEST_F(LinkSchedulingTest, ClientOnAServersHostLeavesTheWeightsInForce) {
+  AddJob({.name = "light", .rank_count = 128});
+  const LinkJob& heavy = AddJob({.name = "heavy", .weight = 9, .rank_count = 64});
+  for (const char* host : {"storage0", "storage1", "storage2", "storage3"})
+    AddJob({.name = host, .rank_count = 4, .client_count = 1, .think_time = 1s, .host = host});
+  StartJobs();
+  executor_.RunFor(2s);
+  Measure(5s);
+  EXPECT_GT(GetRate(heavy), 0.8 * 0.9 * (kClusterBytesPerSecond - kMiB));
+}
+
+// SHARE741, expected to fail.
+TEST_F(LinkSchedulingTest, KnownIssueLightReaderTakesTheShareOfAWritersCopies) {
+  const LinkJob& writer = AddJob({.name = "writer", .is_writer = true, .weight = 9, .rank_count = 128});
+  const LinkJob& reader = AddJob({.name = "reader", .rank_count = 64, .request_size = 256 * kKiB});
+  StartJobs();
+  executor_.RunFor(2s);
+  Measure(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(GetRate(writer), 0.8 * kClusterBytesPerSecond / 2), "writer");
+  EXPECT_GT(GetRate(reader), 0.3 * kClusterBytesPerSecond);
+}
+
+// SHARE742, expected to fail.
+TEST_F(LinkSchedulingTest, KnownIssueWritesBeyondALimitTakeTheLinks) {
+  AddJob({.name = "limited",
+          .is_writer = true,
+          .weight = 9,
+          .rank_count = 48,
+          .client_count = 1,
+          .request_size = 256 * kKiB,
+          .limit_bytes_per_s = 3 * kMiB});
+  const LinkJob& other = AddJob({.name = "other", .is_writer = true, .rank_count = 96});
+  StartJobs();
+  executor_.RunFor(3s);
+  Measure(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(GetRate(other), 0.8 * (kClusterBytesPerSecond / 2 - 3 * kMiB)), "other");
+}
+
+TEST_F(LinkSchedulingTest, SlowClientDivertsNoReadsOfOthers) {
+  AddJob({.name = "slow", .rank_count = 16, .client_count = 1, .request_size = 256 * kKiB, .host = "slow"});
+  const LinkJob& fast = AddJob({.name = "fast", .client_count = 1});
+  cluster_.SetHostLinkRate("slow", kLinkBytesPerSecond / 10);
+  StartJobs();
+  executor_.RunFor(10s);
+  Measure(10s);
+  EXPECT_GT(GetRate(fast), 0.85 * 20 * kMiB);  // It reads 20 MiB/s alone.
 }
 
 // The checkpoint's rate is SHARE706, expected to fail.
