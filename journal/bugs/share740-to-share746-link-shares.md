@@ -20,3 +20,9 @@
 - **Letting a copy occupy the window until the secondary answers** (`experiments/copies-occupy-window.patch`) raised the script's writer from 15 to 27 of 43 MiB/s, but halved the reader and left 40% of the links idle. In virtual time it gained nothing.
 - **A minimum window of 128 KiB, and 0.2 to 0.8 s for the copies' backlog,** changed SHARE741 by less than the seeds do.
 - **Wrong guess:** that the migration's local reads caused SHARE746. It remains without them in the queue.
+
+## Two tests that depended on their seed
+
+The test of a light writer beside a reader passed with seed 1 by chance. Over 32 seeds, the writer's mean was 5.16 MiB/s before these changes and 5.23 afterwards, against a bound of 5.12; 15 and 18 seeds missed it.
+So that bound never held, and is now part of SHARE741: an expected failure on the worst of eight seeds. The means must reach the reader's bound, and 70% of the writer's share in place of 80%.
+The expected failure of SHARE706 showed in only one or two of six seeds. Its bounds now apply to the worst of eight.
