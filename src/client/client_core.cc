@@ -50,7 +50,8 @@ void SendStatRequest(ClientContext& context, StatRequest request, const Deadline
   context.metadata.Call(std::move(request), deadline, std::move(resolve_size));
 }
 
-// Covers the files from `first` on.
+// A path does not tell which file it names, so a truncation by path waits for the writes of all files from
+// `first` on. Otherwise a buffered write could take effect after a later truncation.
 void WaitForAllBufferedWrites(ClientContext& context, FileId first, const Deadline& deadline,
                               Callback<void> done) {
   const auto entry = std::find_if(context.open_files.lower_bound(first), context.open_files.end(),
@@ -64,50 +65,18 @@ void WaitForAllBufferedWrites(ClientContext& context, FileId first, const Deadli
                         });
 }
 
+void WaitBeforeTruncation(ClientContext& context, const PathReference& path, const Deadline& deadline,
+                          Callback<void> done) {
+  if (!path.path.empty()) return WaitForAllBufferedWrites(context, FileId{}, deadline, std::move(done));
+  const auto file = context.open_files.find(path.base);
+  file == context.open_files.end() ? done({})
+                                   : WaitForBufferedWrites(file->second, deadline, std::move(done));
+}
+
 bool HasBufferedWrites(const ClientContext& context) {
   return context.has_buffered_writes && std::ranges::any_of(context.open_files, [](const auto& file) {
            return !file.second->write_behind.IsEmpty();
          });
-}
-
-// Calls `truncate` with a reference to the file at `path`, once that has no buffered writes, which could
-// otherwise take effect after the truncation. The reference is the file's id if any file has such writes,
-// because a rename may give the path to that one.
-template <typename T, typename Truncate>
-void TruncateAfterBufferedWrites(ClientContext& context, const StatRequest& lookup, bool may_create,
-                                 const Deadline& deadline, Truncate truncate, Callback<T> done) {
-  const auto truncate_after_wait = [truncate](PathReference path, Callback<T> finish) -> Callback<void> {
-    return
-        [truncate, path = std::move(path), finish = std::move(finish)](const Result<void>& flushed) mutable {
-          flushed ? truncate(path, std::move(finish)) : finish(ForwardError(flushed));
-        };
-  };
-  const auto truncate_by_id = [=, &context](FileId id, Callback<T> finish) {
-    const auto file = context.open_files.find(id);
-    if (file == context.open_files.end()) return truncate({id}, std::move(finish));
-    WaitForBufferedWrites(file->second, deadline, truncate_after_wait({id}, std::move(finish)));
-  };
-  if (!HasBufferedWrites(context)) return truncate(lookup.path, std::move(done));
-  if (lookup.path.path.empty()) return truncate_by_id(lookup.path.base, std::move(done));
-  context.metadata.Call(
-      lookup, deadline,
-      [=, &context, done = std::move(done)](const Result<FileAttributes>& attributes) mutable {
-        // The file has just been removed, or the path is a dangling symlink.
-        if (!attributes && may_create && attributes.error().code == ErrorCode::kNotFound)
-          return WaitForAllBufferedWrites(context, FileId{}, deadline,
-                                          truncate_after_wait(lookup.path, std::move(done)));
-        if (!attributes) return done(ForwardError(attributes));
-        truncate_by_id(FileId{attributes->inode}, [=, &context,
-                                                   done = std::move(done)](Result<T> result) mutable {
-          // A request by id needs the right to search all ancestors, and a relative path does not.
-          if (!result && result.error().code == ErrorCode::kPermissionDenied &&
-              lookup.path.base != kRootDirectory)
-            return WaitForAllBufferedWrites(context, FileId{}, deadline,
-                                            truncate_after_wait(lookup.path, std::move(done)));
-          if (result || result.error().code != ErrorCode::kStaleHandle) return done(std::move(result));
-          TruncateAfterBufferedWrites<T>(context, lookup, may_create, deadline, truncate, std::move(done));
-        });
-      });
 }
 
 void SendOpenRequest(ClientContext& context, const OpenRequest& request, uint64_t write_behind_bytes,
@@ -316,13 +285,11 @@ void ClientCore::Open(OpenRequest request, uint64_t write_behind_bytes, const Ca
     return SendOpenRequest(context, request, write_behind_bytes, deadline, std::move(done));
   auto truncate = [&context, request, write_behind_bytes,
                    deadline](Callback<std::shared_ptr<FileHandle>> opened) {
-    const auto open = [=, &context](const PathReference& path, Callback<std::shared_ptr<FileHandle>> finish) {
-      OpenRequest resolved = request;
-      resolved.path = path;
-      SendOpenRequest(context, resolved, write_behind_bytes, deadline, std::move(finish));
-    };
-    TruncateAfterBufferedWrites(context, {request.context, request.path, request.follow_symlink},
-                                request.create, deadline, open, std::move(opened));
+    WaitBeforeTruncation(context, request.path, deadline,
+                         [=, &context, opened = std::move(opened)](Result<void> flushed) mutable {
+                           if (!flushed) return opened(ForwardError(flushed));
+                           SendOpenRequest(context, request, write_behind_bytes, deadline, std::move(opened));
+                         });
   };
   if (!request.create || !HasBufferedWrites(context)) return truncate(std::move(done));
   // A new file has no buffered writes to wait for.
@@ -349,14 +316,11 @@ void ClientCore::Truncate(TruncateRequest request, const CallOptions& options,
                           Callback<FileAttributes> done) {
   ClientContext& context = *context_;
   const Deadline deadline = context.metadata.MakeDeadline(options);
-  const auto truncate = [&context, request, deadline](const PathReference& path,
-                                                      Callback<FileAttributes> finish) {
-    TruncateRequest resolved = request;
-    resolved.path = path;
-    SendTruncation(context, std::move(resolved), deadline, std::move(finish));
-  };
-  TruncateAfterBufferedWrites(context, {request.context, request.path, /*follow_symlink=*/true},
-                              /*may_create=*/false, deadline, truncate, std::move(done));
+  WaitBeforeTruncation(context, request.path, deadline,
+                       [&context, request, deadline, done = std::move(done)](Result<void> flushed) mutable {
+                         if (!flushed) return done(ForwardError(flushed));
+                         SendTruncation(context, std::move(request), deadline, std::move(done));
+                       });
 }
 
 void ClientCore::GetFileSystemId(const CallOptions& options, Callback<uint64_t> done) {

@@ -41,25 +41,6 @@ TEST_F(WriteBehindTest, OtherHandlesAndPathsOfTheClientSeeBufferedWrites) {
   EXPECT_EQ(GetSize(second), 0);
 }
 
-TEST_F(WriteBehindTest, TruncationByPathDoesNotWaitForOtherFiles) {
-  const auto log = Open(first, "log");
-  ASSERT_OK(Write(*log, 0, "abc"));
-  const auto file = Open(first, "file", kMiB);
-  RefuseCalls(first, WriteRequest::kType, ErrorCode::kUnavailable);
-  ASSERT_OK(Write(*file, 0, "a"));
-  ASSERT_OK(Wait<FileAttributes>([&](auto done) {
-    first.core.Truncate({.path = {.path = "log"}, .size = 1}, {.timeout = 3s}, std::move(done));
-  }));
-  EXPECT_EQ(Read(*log, 0, 10), "a");
-  const auto truncated = Wait<std::shared_ptr<FileHandle>>([&](auto done) {
-    first.core.Open({.path = {.path = "log"}, .is_writable = true, .create = true, .truncate = true},
-                    /*write_behind_bytes=*/0, {.timeout = 3s}, std::move(done));
-  });
-  ASSERT_OK(truncated);
-  EXPECT_EQ(Read(**truncated, 0, 10), "");
-  EXPECT_TRUE(file->HasBufferedWrites());
-}
-
 TEST_F(WriteBehindTest, ReadWaitsOnlyForBufferedWritesThatChangeItsResult) {
   const auto file = Open(first, "file", kMiB);
   ASSERT_OK(Write(*file, 0, "abcd"));
