@@ -20,7 +20,7 @@ namespace {
 
 constexpr uint32_t kMaxPartCount = 65536;
 constexpr uint32_t kSetIdBits = S_ISUID | S_ISGID;
-constexpr uint32_t kMaxCreationAttemptCount = 8;
+constexpr uint32_t kMaxCopyAttemptCount = 8;
 
 using ExtendedAttributes = std::map<std::string, std::string, std::greater<>>;  // ACLs come last.
 using NodeIdentity = std::pair<uint64_t, uint64_t>;
@@ -298,15 +298,33 @@ class ArchiveCopier {
 
   Result<void> CopyChild(const DirectoryPair& parent, const DirectoryEntry& entry) {
     FAIRFS_RETURN_IF_ERROR(session_.CheckInterruption());
-    const Result<Source> source = parent.source.OpenEntry(entry);
+    Result<Source> source = parent.source.OpenEntry(entry);
     if (!source) return ForwardError(source);
     const uint64_t path_hash = MixBits(parent.path_hash + HashName(entry.name));
     const auto found = parent.existing_entries.find(entry.name);
-    if (found == parent.existing_entries.end())
-      return CopyEntry(parent, *source, entry.name, nullptr, path_hash);
-    const Result<Destination> existing = parent.copy.OpenEntry(found->second);
-    if (!existing) return ForwardError(existing);
-    return CopyEntry(parent, *source, entry.name, &*existing, path_hash);
+    Result<Destination> existing = MakeError(ErrorCode::kNotFound, "{} has no copy", entry.name);
+    if (found != parent.existing_entries.end()) {
+      existing = parent.copy.OpenEntry(found->second);
+      if (!existing) return ForwardError(existing);
+    }
+    for (uint32_t attempt_count = 1;; ++attempt_count) {
+      Result<void> copied =
+          CopyEntry(parent, *source, entry.name, existing ? &*existing : nullptr, path_hash);
+      if (copied || attempt_count == kMaxCopyAttemptCount || !MayRepeatCopy(*source, copied.error()))
+        return copied;
+      // The later run may have copied a newer version, which the first attempt's source must not replace.
+      source = parent.source.FindEntry(entry.name);
+      if (!source) return ForwardError(source);
+      existing = parent.copy.FindEntry(entry.name);
+      if (!existing && existing.error().code != ErrorCode::kNotFound) return ForwardError(existing);
+    }
+  }
+
+  // Each later run of the same copy takes this run's temporary files for a killed run's, and removes them. A
+  // LinkGroup counts each name once, so a source with several names has only one attempt.
+  static bool MayRepeatCopy(const Source& source, const Error& error) {
+    return source.attributes().type != FileType::kDirectory && source.attributes().link_count <= 1 &&
+           (error.code == ErrorCode::kNotFound || error.code == ErrorCode::kStaleHandle);
   }
 
   // Each new entry changes the directory's time, and its final mode may deny new entries.
@@ -355,27 +373,13 @@ class ArchiveCopier {
       ++unchanged_count_;
       return {};
     }
-    FAIRFS_RETURN_IF_ERROR(CreateAndPublish(parent, name, [&](const std::string& temporary) {
-      const Result<void> linked =
-          ChangeEntries(parent, [&] { return parent.copy.LinkEntry(temporary, first->link_source); });
-      return linked ? Result<NodeIdentity>(first->identity) : ForwardError(linked);
-    }));
+    const std::string temporary = MakeTemporaryName(name);
+    const Result<void> linked =
+        ChangeEntries(parent, [&] { return parent.copy.LinkEntry(temporary, first->link_source); });
+    FAIRFS_RETURN_IF_ERROR(Publish(parent, temporary, name,
+                                   linked ? Result<NodeIdentity>(first->identity) : ForwardError(linked)));
     ++copied_count_;
     return {};
-  }
-
-  // Calls `create` with a temporary name, and publishes that as `name`. Each later run of the same copy takes
-  // the entry for a killed run's and removes it once, so this starts again if the entry has vanished.
-  template <typename Create>
-  Result<void> CreateAndPublish(const DirectoryPair& parent, const std::string& name, Create create) {
-    for (uint32_t attempt_count = 1;; ++attempt_count) {
-      const std::string temporary = MakeTemporaryName(name);
-      Result<void> published = Publish(parent, temporary, name, create(temporary));
-      if (published || attempt_count == kMaxCreationAttemptCount ||
-          (published.error().code != ErrorCode::kNotFound &&
-           published.error().code != ErrorCode::kStaleHandle))
-        return published;
-    }
   }
 
   // Renames `temporary` to `name` if it has been created, and otherwise removes it.
@@ -425,11 +429,10 @@ class ArchiveCopier {
       session_.CountFile();
       return CopiedNode{existing->GetLinkSource(existing->path()), existing->GetIdentity()};
     }
-    Result<Destination> copy = MakeError(ErrorCode::kNotFound, "{} has not been copied", name);
-    FAIRFS_RETURN_IF_ERROR(CreateAndPublish(parent, name, [&](const std::string& temporary) {
-      copy = CreateCopy(parent, source, temporary);
-      return copy ? Result<NodeIdentity>(copy->GetIdentity()) : ForwardError(copy);
-    }));
+    const std::string temporary = MakeTemporaryName(name);
+    const Result<Destination> copy = CreateCopy(parent, source, temporary);
+    FAIRFS_RETURN_IF_ERROR(Publish(parent, temporary, name,
+                                   copy ? Result<NodeIdentity>(copy->GetIdentity()) : ForwardError(copy)));
     ++copied_count_;
     if (source.attributes().type == FileType::kRegular) copied_bytes_ += source.attributes().size;
     session_.CountFile();
