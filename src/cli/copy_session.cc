@@ -23,22 +23,27 @@ namespace {
 // A small file takes a few round trips, so many must be in progress.
 constexpr uint32_t kFileThreadCount = 256;
 constexpr uint64_t kMaxReservedBytes = 512 * kMiB;
+// Suffices for files of up to kMaxSmallFileSize. A larger one has several buffers in flight.
+constexpr size_t kCleanupReserveBytesPerThread = 8 * kMiB;
+constexpr uint64_t kMaxSmallFileSize = kMiB;
 constexpr Duration kProgressInterval = 200ms;
 
 std::atomic<CancellationToken*> interruption_token = nullptr;
 
-// The stacks must leave most of RLIMIT_AS to the heap.
+// The stacks must leave most of RLIMIT_AS and RLIMIT_DATA to the heap. They count towards both.
 uint32_t ChooseFileThreadCount() {
   constexpr uint64_t kAddressSpaceDivisor = 8;
   rlimit address_space{};
+  rlimit data{};
   pthread_attr_t attributes;
-  if (getrlimit(RLIMIT_AS, &address_space) != 0 || pthread_getattr_default_np(&attributes) != 0)
+  if (getrlimit(RLIMIT_AS, &address_space) != 0 || getrlimit(RLIMIT_DATA, &data) != 0 ||
+      pthread_getattr_default_np(&attributes) != 0)
     return kFileThreadCount;
   size_t stack_size = 0;
   pthread_attr_getstacksize(&attributes, &stack_size);
   pthread_attr_destroy(&attributes);
-  return std::clamp<uint64_t>(address_space.rlim_cur / kAddressSpaceDivisor / stack_size, 1,
-                              kFileThreadCount);
+  const uint64_t limit_bytes = std::min(address_space.rlim_cur, data.rlim_cur);
+  return std::clamp<uint64_t>(limit_bytes / kAddressSpaceDivisor / stack_size, 1, kFileThreadCount);
 }
 
 TimePoint GetSteadyTime() { return std::chrono::steady_clock::now(); }
@@ -142,6 +147,7 @@ CopySession::CopySession(Client& client, bool keeps_access_times)
       });
   interruption_token = options_.cancellation.get();
   SetAllocationFailureCleanup(interruption_token);
+  GrowCleanupReserve(ChooseFileThreadCount() * kCleanupReserveBytesPerThread);
   for (const int signal_number :
        {SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGALRM, SIGUSR1, SIGUSR2, SIGXCPU, SIGXFSZ}) {
     struct sigaction action {};
@@ -210,6 +216,7 @@ Result<void> CopySession::CopyChunks(File& file, uint64_t size, const std::vecto
     first_chunks[chunk_count] = first_chunk;
     chunk_count += end_chunk - first_chunk;
   }
+  if (size > kMaxSmallFileSize) GrowCleanupReserve(kMaxCleanupReserveBytes);
   std::atomic<uint64_t> next_number = 0;
   const auto copy_chunks = [&](File& handle) -> Result<void> {
     FAIRFS_RETURN_IF_ERROR(CheckInterruption());

@@ -9,8 +9,8 @@ from conftest import BINARY, REPOSITORY, KnownBugError, check_result
 MIB = 1 << 20
 
 
-def run_with_address_limit(cluster, limit_mib, *arguments):
-    limits = ["--core=0", f"--as={limit_mib * MIB}", f"--stack={8 * MIB}"]
+def run_with_address_limit(cluster, limit_mib, *arguments, resource="as"):
+    limits = ["--core=0", f"--{resource}={limit_mib * MIB}", f"--stack={8 * MIB}"]
     return subprocess.call(["prlimit", *limits, BINARY, *arguments], env=cluster.environment, timeout=120)
 
 
@@ -21,6 +21,25 @@ def test_copy_of_many_files_fits_an_address_limit(cluster, tmp_path):
     assert run_with_address_limit(cluster, 2000, "put", "-r", source, "/many") == 0
     assert run_with_address_limit(cluster, 2000, "get", "-r", "/many", tmp_path / "copy") == 0
     assert [path.read_text() for path in (tmp_path / "copy").iterdir()] == ["data"] * 600
+
+
+def test_copy_of_many_files_fits_a_data_limit(cluster, tmp_path):
+    (source := tmp_path / "source").mkdir()
+    data = b"x" * MIB
+    for index in range(100):
+        (source / str(index)).write_bytes(data)
+    assert run_with_address_limit(cluster, 600, "put", "-r", source, "/tree", resource="data") == 0
+    assert run_with_address_limit(cluster, 600, "get", "-r", "/tree", tmp_path / "copy", resource="data") == 0
+    assert [path.read_bytes() == data for path in (tmp_path / "copy").iterdir()] == [True] * 100
+
+
+@pytest.mark.parametrize("resource, limit_mib", [("as", 160), ("data", 100)])
+def test_small_copy_needs_no_large_reserve(cluster, tmp_path, resource, limit_mib):
+    (source := tmp_path / "source").write_text("x")
+    copy = tmp_path / "copy"
+    for arguments in (["put", source, "/small"], ["get", "/small", copy], ["get", "/small", "-"]):
+        assert run_with_address_limit(cluster, limit_mib, *arguments, resource=resource) == 0
+    assert copy.read_text() == "x"
 
 
 def test_copy_without_memory_exits_with_an_error(cluster, tmp_path, capfd):
