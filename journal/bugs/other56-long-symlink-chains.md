@@ -7,3 +7,7 @@
 - **Rejected.** A checkpoint that the client's retry finds: reads have no request id, so a later request could use an outdated one.
 - **Tests.** `PathWithFortyLongSymlinksIsResolved`, `RenameResolvesTwoLongPaths` and `LaterRequestOvertakesTheResolutionOfALongPath`. They replace the test that expected the refusal.
 - **Cost.** The resolution of such a path is not atomic, as none is in Linux. It takes up to 41 executions, each charged to the job.
+- **Second find.** A model tester got `ENAMETOOLONG` for a short path through one symlink of 3,999 bytes, because the path limit applied to the target with the remainder.
+  That limit is now 8,191 bytes, which covers any path through one symlink (`LongestPathThroughTheLongestSymlinkIsResolved`).
+- **Still open.** Nested symlinks can leave a longer remainder (`KnownIssueNestedSymlinksWithLongRemaindersAreRefused`). Without a limit, each queued request could hold 160 KiB that the queue does not count.
+  The checkpoint needs a stack of symlink ids and offsets instead. That was not tried.

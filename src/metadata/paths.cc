@@ -13,9 +13,11 @@ namespace {
 
 constexpr size_t kMaxSymlinkCount = 40;
 // Of a path and its symlinks, in one execution of a request. This bounds the time for which that holds the
-// leader. Each execution advances, because the remainder of a path has fewer.
+// leader. Each execution advances, because the remainder of a path has no more.
 constexpr int kMaxComponentCount = 4096;
-static_assert(kMaxComponentCount > kMaxPathLength / 2 + 1);
+// Of a symlink's target with the remainder of the path. A queued request keeps that in its checkpoint.
+constexpr size_t kMaxExpandedPathLength = 2 * kMaxPathLength + 1;
+static_assert(kMaxComponentCount >= (kMaxExpandedPathLength + 1) / 2);
 // A mount caches up to 32,768 handles of closed files.
 constexpr size_t kMaxScannedHandleCount = 65536;
 constexpr size_t kHandlePageSize = 4096;
@@ -276,7 +278,11 @@ Result<ResolvedPath> ResolvePath(Operation& operation, const PathReference& refe
       }
     }
     if (!path.empty() || resolved.has_trailing_slash) target->append("/").append(path);
-    FAIRFS_RETURN_IF_ERROR(ValidatePath(*target));
+    if (target->size() > kMaxExpandedPathLength) {
+      return MakeError(ErrorCode::kNameTooLong,
+                       "a symlink's target and the rest of the path have {} bytes, over {}", target->size(),
+                       kMaxExpandedPathLength);
+    }
     path = checkpoint.path = std::move(*target);
     checkpoint.base = path.starts_with('/') ? kRootDirectory : resolved.directory.GetId();
     checkpoint.symlinks.push_back(resolved.inode->GetId());

@@ -1,4 +1,5 @@
 // No request, release or election may hold the leader's thread for long.
+#include <gtest/gtest-spi.h>
 #include "metadata/schema.h"
 #include "metadata/test_cluster.h"
 
@@ -45,6 +46,33 @@ TEST_F(RequestBoundsTest, PathWithFortyLongSymlinksIsResolved) {
   EXPECT_EQ(attributes->inode, client.Stat("a0")->inode);
   EXPECT_ERROR(client.Call(StatRequest{.path = {.path = "a41"}, .follow_symlink = true}),
                ErrorCode::kSymlinkLoop);
+}
+
+// The expanded path has 4,095 components, so it needs an execution of its own.
+TEST_F(RequestBoundsTest, LongestPathThroughTheLongestSymlinkIsResolved) {
+  std::string dots;
+  while (dots.size() + 4 < kMaxPathLength) dots += "./";
+  ASSERT_OK(client.MakeDirectory("d", 0755));
+  ASSERT_OK(client.MakeFile("d/f"));
+  ASSERT_OK(client.Call(
+      MakeNodeRequest{.path = {.path = "l"}, .type = FileType::kSymlink, .symlink_target = dots + "./d"}));
+  const Result<FileAttributes> attributes = client.Stat("l/" + dots + "f");
+  ASSERT_OK(attributes);
+  EXPECT_EQ(attributes->inode, client.Stat("d/f")->inode);
+}
+
+TEST_F(RequestBoundsTest, KnownIssueNestedSymlinksWithLongRemaindersAreRefused) {
+  std::string suffix;
+  while (suffix.size() < 4000) suffix += "/.";
+  ASSERT_OK(client.MakeDirectory("0", 0755));
+  for (int index = 1; index <= 3; ++index) {
+    ASSERT_OK(client.Call(MakeNodeRequest{.path = {.path = std::to_string(index)},
+                                          .type = FileType::kSymlink,
+                                          .symlink_target = std::to_string(index - 1) + suffix}));
+  }
+  EXPECT_OK(client.Stat("2/."));
+  const bool is_resolved = client.Stat("3/.").has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_resolved), "is_resolved");
 }
 
 TEST_F(RequestBoundsTest, RenameResolvesTwoLongPaths) {
