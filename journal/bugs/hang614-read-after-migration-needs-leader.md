@@ -11,4 +11,5 @@
 - **Tests.** `LayoutRecoveryTest`, `history/read_after_migration_needs_leader` and `migration/read_waits_for_leader_after_migration`.
 - **Cost.** The first read of each such segment waits up to 1 s, and 2 s more for a silent server. A record does not name its code sets, so the client asks disks, 64 at a time, until one has a chunk: on average
   a third of them for the smallest base. That was not measured on a large cluster. A recovered layout shows no retired range, so its reads keep asking the groups until the leader supplies another.
+- **Still open.** A model tester saw reads without a leader time out after another client's truncation (`KnownIssueReadAfterATruncationWaitsForALeader`). Only the leader knows how far the truncation has clipped a base.
 - **Limit.** After an expiry, a recovery needs all groups of the segment.

@@ -35,9 +35,16 @@ TEST(MergeBaseDataTest, AgreesWithAModelOfEachByte) {
       const auto valid_length = static_cast<uint32_t>(bytes.find_last_not_of('\0') + 1);
       return std::pair(valid_length, static_cast<uint32_t>(bytes.substr(0, valid_length).rfind('\0') + 1));
     };
-    reply.valid_length = measure_bytes(group_bytes).first;
-    reply.hole_end = static_cast<uint32_t>(truncation_holes.substr(0, reply.valid_length).rfind('h') + 1);
+    std::tie(reply.valid_length, reply.hole_end) = measure_bytes(group_bytes);
     reply.payload = Buffer::CopyFrom(group_bytes);
+    // Without `is_in_base`, the reply's `hole_end` also covers the unwritten ranges.
+    const StorageReply without_flag = MergeBaseData(kRange, reply, base_data, /*has_exact_holes=*/true);
+    const auto [expected_length, expected_hole_end] = measure_bytes(expected);
+    ASSERT_EQ(without_flag.payload.view(), expected) << "round " << round;
+    ASSERT_EQ(without_flag.valid_length, expected_length) << "round " << round;
+    ASSERT_EQ(without_flag.hole_end, std::max(reply.hole_end, expected_hole_end)) << "round " << round;
+
+    reply.hole_end = static_cast<uint32_t>(truncation_holes.substr(0, reply.valid_length).rfind('h') + 1);
     const StorageReply merged = MergeBaseData(kRange, std::move(reply), base_data, /*has_exact_holes=*/true);
     ASSERT_EQ(merged.payload.view(), expected) << "round " << round;
     ASSERT_EQ(std::pair(merged.valid_length, merged.hole_end), measure_bytes(expected)) << "round " << round;

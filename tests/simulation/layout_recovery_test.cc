@@ -1,4 +1,6 @@
 // Reads of an open file that has migrated since its layouts were cached, while there is no metadata leader.
+#include <gtest/gtest-spi.h>
+
 #include "protocol/base_lookup_messages.h"
 #include "protocol/eviction_messages.h"
 #include "simulation/migrated_file_fixture.h"
@@ -111,6 +113,18 @@ TEST_F(LayoutRecoveryTest, TruncatedBytesOfABaseDoNotReturn) {
   EXPECT_ERROR(Read(reader, kMiB, 100, kReadTimeout), ErrorCode::kDeadlineExceeded);
   for (MetadataHost& host : cluster_->metadata_hosts()) host.Start();
   EXPECT_EQ(Read(reader, kMiB, 100).value(), data_.substr(kMiB, 10) + std::string(90, '\0'));
+}
+
+TEST_F(LayoutRecoveryTest, KnownIssueReadAfterATruncationWaitsForALeader) {
+  StartWithFile();
+  const File reader = OpenReader();
+  Migrate();
+  const File writer = Open(AddUser());
+  Truncate(writer, kMiB + 1000);
+  Close(writer);
+  KillMetadataServers();
+  const bool is_read = Read(reader, kMiB, 100, kReadTimeout).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_read), "is_read");
 }
 
 TEST_F(LayoutRecoveryTest, ClientThatIsCutOffFollowsEachMigration) {
