@@ -1,4 +1,4 @@
-# OTHER742: `get` left the access time of an empty file
+# OTHER745: `get` left the access time of an empty file
 
 - **Found by** a model tester. `purge --unused-for` would have removed the marker files of a tree that had just been copied.
 - **Cause.** A read updates the access time, and `get` read nothing from a file without data.
