@@ -9,7 +9,7 @@
 - **Fixes.**
   1. The session shares its parent's map and fetches no layouts. A client has one map request at the leader, which refers it to a shard for over 64 KiB.
   2. A client probes a slow leader, and repeats a request only after silence, or after 6 s. The refusal is `kDeadlineExceeded`.
-  3. The shares take linear time and are kept for 0.5 s. The servers' four kinds of query pass the fair queue as one job.
+  3. The shares take linear time and are kept for 0.5 s. The servers' four kinds of query pass the fair queue as one job. It has the highest waiting weight, because a model tester saw that a heavy job could starve it.
 - **Wrong guess.** The stalls coincided with the large replies, so the first two fixes were expected to end them. Writes still took 38 s. Only a profile showed the third cause, whose messages are small.
 - **A regression, HANG721,** found by a model tester: a request sent about a second after the leader fell silent waited 6 s. By then the probes went to the new leader, and succeeded.
   An attempt now falls back to 1.5 s once the client has left its server. `RequestDuringTheProbeOfASilentServerIsRepeatedPromptly` and two scripts show it.

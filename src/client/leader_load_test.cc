@@ -64,6 +64,23 @@ TEST_F(LeaderLoadTest, ClientRequestOvertakesTheServersBacklogOfQueries) {
   EXPECT_LT(reply_index, kQueryCount / 10);
 }
 
+TEST_F(LeaderLoadTest, HeavyJobDoesNotStarveTheServersQueries) {
+  ASSERT_OK(Call(first, SetJobRequest{.name = "heavy", .weight = 1000}));
+  size_t stat_count = 0, preceding_stat_count = SIZE_MAX;
+  for (size_t index = 0; index < 4000; ++index) {
+    SendRequest(first.transport, kMetadataAddress, StatRequest{.context = {.job = "heavy"}}, 10s,
+                [&](const Result<FileAttributes>& reply) { stat_count += reply.has_value(); });
+  }
+  for (size_t index = 0; index < 20; ++index) {
+    SendRequest(servers.front().transport, kMetadataAddress,
+                DescribeObjectsRequest{.objects = std::vector<ObjectId>(16)}, 10s,
+                [&](const Result<DescribeObjectsReply>&) { preceding_stat_count = stat_count; });
+  }
+  executor.RunFor(1s);
+  EXPECT_EQ(stat_count, 4000);
+  EXPECT_LT(preceding_stat_count, 400);
+}
+
 TEST_F(LeaderLoadTest, SessionForContentsLeasesFetchesNoMap) {
   const std::shared_ptr<FileHandle> file = Open(second);
   ASSERT_OK(Write(*file, 0, "data"));

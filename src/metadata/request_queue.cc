@@ -80,6 +80,11 @@ std::unique_ptr<ClientRequest> RequestQueue::Pop() {
     ready_jobs_.erase(ready_jobs_.begin());
     JobQueue& queue = queues_.at(job);
     queue.weight = weights_.GetShare(job).weight;
+    // Migration and repair serve all jobs, so no weight may starve them.
+    if (queue.requests.front()->server_access_count) {
+      for (const auto& [tag, other] : ready_jobs_)
+        queue.weight = std::max(queue.weight, weights_.GetShare(other).weight);
+    }
     if (HasFilledBatch(queue)) continue;  // Until StartNextBatch.
     std::unique_ptr<ClientRequest> request = std::move(queue.requests.front());
     queue.requests.pop_front();
