@@ -5,6 +5,7 @@
 #include "protocol/capability.h"
 #include "protocol/cluster_map.h"
 #include "protocol/layout.h"
+#include "protocol/remote_link.h"
 #include "protocol/scheduling_messages.h"
 #include "rpc/typed_rpc.h"
 
@@ -69,6 +70,7 @@ struct ReadChunkReply {
   // Of the chunk; sorted, and whole blocks. Their bytes and checksums are arbitrary. If they cover the piece,
   // there is no payload.
   std::vector<ByteRange> damaged_ranges;
+  RepairCredit repair_credit;
 };
 
 // Reads a piece. Fails with kNotFound if the disk has no such chunk of `file`, and with kCorrupt on damage.
@@ -84,9 +86,10 @@ struct ReadChunkRequest {
   RequestTag tag;
   uint64_t offset = 0;
   uint32_t length = 0;
-  bool is_relayed = false;      // As in ObjectTarget.
-  bool accepts_damage = false;  // The reply lists damaged blocks instead of failing.
-  BaseGrant grant;              // An ordinary user needs one that covers the chunk's base.
+  bool is_relayed = false;              // As in ObjectTarget.
+  bool accepts_damage = false;          // The reply lists damaged blocks instead of failing.
+  BaseGrant grant;                      // An ordinary user needs one that covers the chunk's base.
+  std::optional<DiskId> repaired_disk;  // The sender of a repair's read. It grants credit for the reply.
 };
 
 inline constexpr Duration kMaxHintLeadTime = 2s;

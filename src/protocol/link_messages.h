@@ -27,7 +27,8 @@ struct WriteCreditRequest {
   uint32_t size = 0;
 };
 
-// Asks a secondary for credit for its copy of a write that the primary has not started.
+// Asks a secondary for credit for its copy of a write that the primary has not started, or a disk
+// for credit for the reply to its repair.
 struct CopyCreditRequest {
   static constexpr MessageType kType = 304;
   static constexpr Access kAccess = Access::kServerOnly;

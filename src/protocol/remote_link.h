@@ -10,6 +10,12 @@ namespace fairfs {
 // Smaller payloads need no credit.
 inline constexpr size_t kMinCreditSize = 16 * kKiB;
 
+// The credit for a payload of kRepairJob on the links of both servers. An id of 0 means no credit.
+struct RepairCredit {
+  uint64_t sender_credit_id = 0;
+  uint64_t receiver_credit_id = 0;
+};
+
 class RemoteLink {
  public:
   void RecordNotice(const LinkNotice& notice, TimePoint now) {

@@ -12,8 +12,7 @@ constexpr Duration kFirstFetchTimeout = 10s;
 constexpr Duration kLastFetchTimeout = 80s;
 
 // Only a backfill waits for the window, because clients wait for the other fetches.
-Coroutine SendFetch(GroupContext& group, const FetchRequest& request, Duration timeout, TimePoint& send_time,
-                    ReplyCallback<FetchRequest> done) {
+Coroutine SendFetch(GroupContext& group, const FetchRequest& request, ReplyCallback<FetchRequest> done) {
   DiskContext& disk = group.disk;
   uint64_t length = 0;
   for (const ByteRange& range : request.ranges) length += range.end - range.begin;
@@ -25,14 +24,25 @@ Coroutine SendFetch(GroupContext& group, const FetchRequest& request, Duration t
     });
     transfer = *acquired;
   }
-  send_time = disk.executor.GetTime();
-  auto reply = co_await AwaitCallback<WithPayload<FetchReply>>([&](auto resume) {
-    if (group.is_retired) return resume(group.MakeRetiredError());
-    SendRequest(disk.transport, group.GetAddress(request.target.disk), Lane::kData, request, Buffer(),
-                timeout, std::move(resume));
-  });
+  const TimePoint start_time = disk.executor.GetTime();
+  Result<WithPayload<FetchReply>> reply;
+  // A repetition keeps its part of the window. If it waited again, the source would answer the call that has
+  // timed out.
+  for (Duration timeout = kFirstFetchTimeout;; timeout = std::min(2 * timeout, kLastFetchTimeout)) {
+    const TimePoint send_time = disk.executor.GetTime();
+    reply = co_await AwaitCallback<WithPayload<FetchReply>>([&](auto resume) {
+      if (group.is_retired) return resume(group.MakeRetiredError());
+      SendRequest(disk.transport, group.GetAddress(request.target.disk), Lane::kData, request, Buffer(),
+                  timeout, std::move(resume));
+    });
+    // A backfill that gave up would request the same data again, behind the reads that it abandoned.
+    if (reply || disk.executor.GetTime() - send_time <= timeout / 2 ||
+        (timeout == kLastFetchTimeout && request.job != kRepairJob))
+      break;
+  }
+  if (reply) disk.ReturnRepairCredit(request.target.disk, reply->body.repair_credit);
   if (transfer && reply) {
-    disk.repair_window.Release(*transfer, disk.executor.GetTime() - send_time -
+    disk.repair_window.Release(*transfer, disk.executor.GetTime() - start_time -
                                               std::clamp<Duration>(reply->body.server_time, 0s, 1h));
   } else if (transfer) {
     disk.repair_window.Abort(*transfer);
@@ -48,20 +58,12 @@ Coroutine FetchExtents(std::shared_ptr<GroupContext> group, DiskId source, JobId
   FetchRequest request{group->MakeTarget(source), job, object};
   for (const Extent& extent : extents) request.ranges.push_back({extent.offset, extent.end()});
   request.version = lost_version;
-  Duration timeout = kFirstFetchTimeout;
+  if (job == kRepairJob) request.repaired_disk = group->disk.disk;
   while (!request.ranges.empty()) {
-    if (request.id == 0) request.id = uint64_t{group->disk.disk.value + 1} << 32 | group->fetch_count++;
+    request.id = uint64_t{group->disk.disk.value + 1} << 32 | group->fetch_count++;
     if (group->is_retired) co_return done(group->MakeRetiredError());
-    TimePoint send_time;
     Result<WithPayload<FetchReply>> reply = co_await AwaitCallback<WithPayload<FetchReply>>(
-        [&](auto resume) { SendFetch(*group, request, timeout, send_time, std::move(resume)); });
-    if (!reply && group->disk.executor.GetTime() - send_time > timeout / 2 &&
-        (timeout < kLastFetchTimeout || job == kRepairJob)) {
-      // A backfill that gave up would request the same data again, behind the reads that it abandoned.
-      timeout = std::min(2 * timeout, kLastFetchTimeout);
-      continue;
-    }
-    request.id = 0;
+        [&](auto resume) { SendFetch(*group, request, std::move(resume)); });
     if (!reply) co_return done(ForwardError(reply));
     Result<void> result = VerifyPayload(reply->body.pieces, reply->payload);
     const uint64_t end = reply->body.end;

@@ -1,8 +1,14 @@
 #include "replication/group_context.h"
 
 #include "common/checksum.h"
+#include "protocol/link_messages.h"
 
 namespace fairfs {
+
+void DiskContext::ReturnRepairCredit(DiskId source, RepairCredit credit) const {
+  ReturnCredit(transport, map.disks[source.value].address, credit.sender_credit_id);
+  if (credit.receiver_credit_id != 0) on_repair_payload(credit.receiver_credit_id);
+}
 
 std::vector<GroupMember> GroupContext::ListPeers() const {
   std::vector<GroupMember> peers = info.members;

@@ -1,6 +1,7 @@
 // What the parts of one disk's replica of a group share during one epoch.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -53,6 +54,10 @@ struct DiskContext {
   FlashShares flash_shares;
   bool is_reopened = false;  // The disk has failed earlier in this process.
   std::map<DiskId, RemoteLink> peer_links;
+  std::function<void(uint64_t credit_id)> on_repair_payload;  // Returns credit to this server's link.
+
+  // For each reply from `source` that may have credit.
+  void ReturnRepairCredit(DiskId source, RepairCredit credit) const;
 
   Store& GetStore() const { return storage.GetStore(); }
   // Returns true if this disk's copy of `object` can replace the lost pieces that have `version`.

@@ -566,20 +566,25 @@ void GroupReplica::HandleDamagedObject(const ObjectId& object) {
   RunBackfillPass();
 }
 
-void GroupReplica::Fetch(FetchRequest request, ReplyCallback<FetchRequest> done) {
+void GroupReplica::Fetch(FetchRequest request, FetchPacer pace_reply, ReplyCallback<FetchRequest> done) {
   const uint64_t id = request.id;
   if (id == 0) {
     FetchWithRepair(group_, std::move(request), std::move(done));
     return;
   }
-  if (ReplyCallback<FetchRequest> earlier = std::exchange(fetch_callbacks_[id], std::move(done)))
+  if (ReplyCallback<FetchRequest> earlier = std::exchange((*fetch_callbacks_)[id], std::move(done)))
     return earlier(MakeError(ErrorCode::kUnavailable, "fetch {} has been repeated", id));
+  // A reply can wait for the link until this replica has been destroyed.
+  ReplyCallback<FetchRequest> send =
+      pace_reply([callbacks = fetch_callbacks_, id](Result<WithPayload<FetchReply>> reply) {
+        callbacks->extract(id).mapped()(std::move(reply));
+      });
   Executor& executor = group_->disk.executor;
   FetchWithRepair(group_, std::move(request),
-                  [self = shared_from_this(), id, &executor,
-                   start_time = executor.GetTime()](Result<WithPayload<FetchReply>> reply) {
+                  [&executor, start_time = executor.GetTime(),
+                   send = std::move(send)](Result<WithPayload<FetchReply>> reply) mutable {
                     if (reply) reply->body.server_time = executor.GetTime() - start_time;
-                    self->fetch_callbacks_.extract(id).mapped()(std::move(reply));
+                    send(std::move(reply));
                   });
 }
 

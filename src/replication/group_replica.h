@@ -1,6 +1,8 @@
 // One disk's part in one epoch of one group.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <map>
 #include <memory>
@@ -60,7 +62,9 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   void Replicate(ReplicateRequest request, Buffer payload, Callback<EmptyReply> done);
   Coroutine StoreEviction(EvictExtentsRecord record, Callback<EmptyReply> done);
   void StoreExpiry(ExpireEvictionsRecord record, Callback<EmptyReply> done);
-  void Fetch(FetchRequest request, ReplyCallback<FetchRequest> done);
+  // Returns a callback that passes the reply on when it may be sent.
+  using FetchPacer = absl::FunctionRef<ReplyCallback<FetchRequest>(ReplyCallback<FetchRequest>)>;
+  void Fetch(FetchRequest request, FetchPacer pace_reply, ReplyCallback<FetchRequest> done);
   void MergeFromPrimary(Callback<EmptyReply> done);
   ListRequestsReply ListRequests(const ListRequestsRequest& request) const;
   Result<CommitProgress> GetCommitProgress() const;
@@ -133,7 +137,8 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   std::shared_ptr<UncommittedCopier> copier_;  // Present on a primary that was the only synced member.
   TimePoint next_bounds_time_;                 // The earliest time for the next CommittedVersionsRecord.
   // The latest attempt of each running FetchRequest, by its id.
-  std::map<uint64_t, ReplyCallback<FetchRequest>> fetch_callbacks_;
+  using FetchCallbacks = std::map<uint64_t, ReplyCallback<FetchRequest>>;
+  const std::shared_ptr<FetchCallbacks> fetch_callbacks_ = std::make_shared<FetchCallbacks>();
   // The rest is used on the other members.
   uint64_t committed_below_ = 0;  // See LeaseEntry.
   bool is_merged_ = false;

@@ -5,6 +5,7 @@
 
 #include "protocol/cluster_messages.h"
 #include "protocol/layout.h"
+#include "protocol/remote_link.h"
 #include "protocol/storage_messages.h"
 #include "store/record.h"
 
@@ -134,9 +135,10 @@ struct FetchReply {
 
   std::vector<Piece> pieces;    // Damaged blocks are lost pieces.
   uint64_t end = kMaxFileSize;  // The parts of the ranges from here on did not fit in the reply.
-  Duration server_time{};       // From the arrival of the request to this reply.
+  Duration server_time{};       // From the arrival of the request to the end of its reads.
   // Of the writes whose pieces have got FetchRequest::version. The receiver may never have seen them.
   std::vector<RequestEntry> requests;
+  RepairCredit repair_credit;
 };
 
 // Returns a snapshot of `ranges`, committed or not, with its versions. A disk that has left the group
@@ -156,6 +158,7 @@ struct FetchRequest {
   Version version;
   // If not 0, identifies the request within the epoch. A repetition gets the result of a running attempt.
   uint64_t id = 0;
+  std::optional<DiskId> repaired_disk;  // As in ReadChunkRequest.
 };
 
 struct CommitProgress {

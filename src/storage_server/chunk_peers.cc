@@ -1,6 +1,5 @@
 #include "storage_server/chunk_peers.h"
 
-#include "protocol/link_messages.h"
 #include "protocol/server_time.h"
 
 namespace fairfs {
@@ -85,12 +84,13 @@ Coroutine ChunkPeers::ReadPiece(DiskId holder, ChunkId chunk, FileId file, ByteR
                            .tag = {kRepairJob, disk_.executor.GetWallTime()},
                            .offset = range.begin,
                            .length = static_cast<uint32_t>(range.end - range.begin),
-                           .accepts_damage = true};
+                           .accepts_damage = true,
+                           .repaired_disk = disk_.disk};
   while (true) {
     auto reply = co_await AwaitCallback<WithPayload<ReadChunkReply>>(
         [&](auto resume) { SendRead(request, std::move(resume)); });
     if (!reply) co_return done(ForwardError(reply));
-    ReturnCredit(disk_.transport, disk_.map.disks[holder.value].address, reply->body.receipt.link.credit_id);
+    disk_.ReturnRepairCredit(holder, reply->body.repair_credit);
     if (reply->body.receipt.is_admitted) {
       PartialPiece piece{{chunk.member_index, std::move(reply->payload), std::move(reply->body.checksums)}};
       for (const ByteRange damaged : reply->body.damaged_ranges) {

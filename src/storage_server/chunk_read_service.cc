@@ -59,6 +59,7 @@ ChunkReadService::ChunkReadService(Executor& executor, Transport& transport, Dis
         if (allowed)
           allowed = capability_key_.CheckGrant(peer, request.grant, request.file, request.chunk.base);
         if (!allowed) return done(ForwardError(allowed));
+        if (!peer.is_server) request.repaired_disk.reset();
         request.is_relayed ? RelayRead(request, std::move(done)) : ReadChunk(request, std::move(done));
       });
   dispatcher.Register<PrefetchChunkRequest>(
@@ -113,15 +114,17 @@ void ChunkReadService::ReadChunk(const ReadChunkRequest& request, ReplyCallback<
     if (const auto deferral = disk.admission().Admit(tag, /*is_write=*/false, size))
       return done(WithPayload<ReadChunkReply>{{*deferral}});
   }
-  ReplyCallback<ReadChunkRequest> finish = [this, &disk, id = request.chunk, file = request.file, tag, size,
-                                            start_time = executor_.GetTime(),
-                                            done = admitter_.link().PaceReply(disk, tag, std::move(done))](
-                                               Result<WithPayload<ReadChunkReply>> reply) mutable {
-    if (!reply) disk.HandleChunkError(id, reply.error());
-    admitter_.FinishRequest(disk, tag, file, /*is_write=*/false, size, start_time,
-                            reply ? &reply->body.receipt : nullptr);
-    done(std::move(reply));
-  };
+  done = request.repaired_disk
+             ? admitter_.link().PaceRepairReply(disk, *request.repaired_disk, tag, std::move(done))
+             : admitter_.link().PaceReply(disk, tag, std::move(done));
+  ReplyCallback<ReadChunkRequest> finish =
+      [this, &disk, id = request.chunk, file = request.file, tag, size, start_time = executor_.GetTime(),
+       done = std::move(done)](Result<WithPayload<ReadChunkReply>> reply) mutable {
+        if (!reply) disk.HandleChunkError(id, reply.error());
+        admitter_.FinishRequest(disk, tag, file, /*is_write=*/false, size, start_time,
+                                reply ? &reply->body.receipt : nullptr);
+        done(std::move(reply));
+      };
   if (request.accepts_damage) finish = AddSalvageOnDamage(disk, request, std::move(finish));
   GetChunks(disk).PlanChunkRead(
       request.chunk, request.offset, request.length,

@@ -15,6 +15,8 @@ constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 150ms;
 // Clients get no credit for a group while its secondary has made copies of their job wait this long.
 constexpr Duration kMaxCopyBacklog = 100ms;
+// A repair keeps the credit of one link for this long while it waits for the other.
+constexpr Duration kMaxRepairHoldTime = 50ms;
 constexpr uint64_t kMaxWaitingPayloadBytes = 256 * kMiB;
 // A deferral says nothing about the disk, so it leaves the client's window wide.
 constexpr uint64_t kDeferralWindowBytes = 16 * kMiB;
@@ -282,6 +284,75 @@ void LinkScheduler::AcquireReplyCredit(const RequestTag& tag, PoolId pool, uint6
              waiting_payload_bytes_ -= size;
              done(credit_id);
            }});
+}
+
+// Credit that waited for the other link would leave its own idle, and measure the wrong queue. So it is given
+// back, and has then only been a turn. Whichever link has the longer queue limits the payloads in transit.
+Coroutine LinkScheduler::AcquireRepairCredit(RepairTransfer transfer, Callback<RepairCredit> done) {
+  const TimePoint start_time = ComputeStartTime(transfer.tag, executor_.GetTime());
+  transfer.tag.note.client = ClientId{MixBits(transfer.server.value) | 1};  // A slow receiver is told apart.
+  const auto acquire_sender_credit = [&](auto resume) {
+    AcquireSenderCredit(transfer, start_time, std::move(resume));
+  };
+  Result<uint64_t> sender_id = co_await AwaitCallback<uint64_t>(acquire_sender_credit);
+  if (!sender_id) co_return done(ForwardError(sender_id));
+  bool has_sender_credit = true;
+  const auto release_sender_credit = [&] {
+    has_sender_credit = false;
+    link_.UseQueue(LinkDirection::kSend, executor_.GetTime(),
+                   [&](CreditQueue& queue) { queue.Cancel(*sender_id); });
+  };
+  const Lifetime lifetime;
+  const TimerId timer = executor_.ScheduleAfter(kMaxRepairHoldTime, lifetime.Guard(release_sender_credit));
+  Result<uint64_t> receiver_id = co_await AwaitCallback<uint64_t>(
+      [&](auto resume) { AcquireReceiverCredit(transfer, start_time, std::move(resume)); });
+  if (has_sender_credit) executor_.CancelTimer(timer);
+  if (!receiver_id) {
+    release_sender_credit();
+    co_return done(ForwardError(receiver_id));
+  }
+  if (has_sender_credit) co_return done(RepairCredit{*sender_id, *receiver_id});
+
+  const auto release_receiver_credit = [&] {
+    ReturnCredit(transport_, transfer.address, std::exchange(*receiver_id, 0));
+  };
+  executor_.ScheduleAfter(kMaxRepairHoldTime, lifetime.Guard(release_receiver_credit));
+  sender_id = co_await AwaitCallback<uint64_t>(acquire_sender_credit);
+  if (sender_id) co_return done(RepairCredit{*sender_id, *receiver_id});
+  release_receiver_credit();
+  done(ForwardError(sender_id));
+}
+
+void LinkScheduler::AcquireSenderCredit(const RepairTransfer& transfer, TimePoint start_time,
+                                        Callback<uint64_t> done) {
+  if (TrySkipQueue(transfer.tag.job, transfer.pool, transfer.size)) return done(0);
+  CreditRequest request = BuildRequest(transfer.tag, transfer.pool, transfer.size);
+  request.start_time = start_time;
+  Enqueue(
+      LinkDirection::kSend, request,
+      {.deadline = transfer.deadline, .done = [done = std::move(done)](std::optional<uint64_t> id) mutable {
+         done(id ? Result<uint64_t>(*id) : MakeError(ErrorCode::kUnavailable, "the link has no credit"));
+       }});
+}
+
+Coroutine LinkScheduler::AcquireReceiverCredit(const RepairTransfer& transfer, TimePoint start_time,
+                                               Callback<uint64_t> done) {
+  CopyCreditRequest request{transfer.receiver, transfer.tag, static_cast<uint32_t>(transfer.size)};
+  while (executor_.GetTime() < transfer.deadline) {
+    request.tag.client_wait = executor_.GetTime() - start_time;
+    const auto reply = co_await AwaitCallback<WithPayload<CreditReply>>([&](auto resume) {
+      SendRequest(transport_, transfer.address, Lane::kData, request, Buffer(), kMaxCreditWait * 5 / 4,
+                  std::move(resume));
+    });
+    if (!reply) co_return done(0);  // A receiver that does not answer is left to the repair.
+    if (reply->body.credit_id != 0) co_return done(reply->body.credit_id);
+  }
+  done(MakeError(ErrorCode::kUnavailable, "the link of disk {} has no credit", transfer.receiver));
+}
+
+void LinkScheduler::RecordRepairPayload(uint64_t credit_id) {
+  link_.UseQueue(LinkDirection::kReceive, executor_.GetTime(),
+                 [credit_id](CreditQueue& queue) { queue.Return(credit_id); });
 }
 
 LinkNotice LinkScheduler::BuildNotice() const {

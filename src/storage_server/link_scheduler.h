@@ -6,6 +6,7 @@
 
 #include <list>
 
+#include "common/coroutine.h"
 #include "protocol/link_messages.h"
 #include "scheduler/counter_exchange.h"
 #include "storage_server/served_disk.h"
@@ -43,6 +44,13 @@ class LinkScheduler {
   template <typename Reply>
   Callback<WithPayload<Reply>> PaceReply(ServedDisk& disk, const RequestTag& tag,
                                          Callback<WithPayload<Reply>> done);
+  // Returns a callback that passes a reply to `done` once it has credit on this link and on that of
+  // `receiver`. A reply with a receipt becomes a deferral if that takes long. `disk` must be registered.
+  template <typename Reply>
+  Callback<WithPayload<Reply>> PaceRepairReply(ServedDisk& disk, DiskId receiver, const RequestTag& tag,
+                                               Callback<WithPayload<Reply>> done);
+  // For each such reply that arrives with this link's credit.
+  void RecordRepairPayload(uint64_t credit_id);
 
   LinkNotice BuildNotice() const;
   LinkNotice BuildReadNotice(const RequestTag& tag);
@@ -60,6 +68,23 @@ class LinkScheduler {
     JobId job;                               // Set with `direction`.
   };
 
+  struct RepairTransfer {
+    DiskId receiver;
+    ServerId server;  // Of `receiver`, like `address`.
+    Address address;
+    PoolId pool;
+    RequestTag tag;
+    uint64_t size = 0;
+    TimePoint deadline = TimePoint::max();
+  };
+
+  static constexpr Duration kMaxRepairReadWait = 10s;  // Half of the timeout of a repair's chunk read.
+
+  // Fails only at the transfer's deadline.
+  Coroutine AcquireRepairCredit(RepairTransfer transfer, Callback<RepairCredit> done);
+  void AcquireSenderCredit(const RepairTransfer& transfer, TimePoint start_time, Callback<uint64_t> done);
+  Coroutine AcquireReceiverCredit(const RepairTransfer& transfer, TimePoint start_time,
+                                  Callback<uint64_t> done);
   bool BypassesLink(const RequestTag& tag) { return link_.BypassesLink(tag.is_local, executor_.GetTime()); }
   uint64_t AllocateId() { return last_id_ += ServerLink::kMaxShardCount; }
   uint64_t AddWaiter(Waiter waiter);
@@ -108,6 +133,33 @@ Callback<WithPayload<Reply>> LinkScheduler::PaceReply(ServedDisk& disk, const Re
                          receipt.link.credit_id = credit_id.value_or(0);
                          done(std::move(reply));
                        });
+  };
+}
+
+template <typename Reply>
+Callback<WithPayload<Reply>> LinkScheduler::PaceRepairReply(ServedDisk& disk, DiskId receiver,
+                                                            const RequestTag& tag,
+                                                            Callback<WithPayload<Reply>> done) {
+  const DiskContext& source = disk.replicas()->context();
+  const DiskInfo* info = source.map.FindDisk(receiver);
+  if (info == nullptr || info->server == source.map.disks[source.disk.value].server) return done;
+  return [this, transfer = RepairTransfer{receiver, info->server, info->address, disk.queue().pool(), tag},
+          done = std::move(done)](Result<WithPayload<Reply>> reply) mutable {
+    constexpr bool kCanDefer = requires(Reply body) { body.receipt; };
+    transfer.size = reply ? reply->payload.size() : 0;
+    if (transfer.size < kMinCreditSize) return done(std::move(reply));
+    if (kCanDefer) transfer.deadline = executor_.GetTime() + kMaxRepairReadWait;
+    // The receiver's TransferWindow takes the wait for a queue on the link, which bounds the waiting replies.
+    AcquireRepairCredit(std::move(transfer),
+                        [deferral = BuildDeferral(/*retry_delay=*/{}), reply = std::move(*reply),
+                         done = std::move(done)](const Result<RepairCredit>& credit) mutable {
+                          if (credit) {
+                            reply.body.repair_credit = *credit;
+                          } else if constexpr (kCanDefer) {
+                            reply = {{deferral}};
+                          }
+                          done(std::move(reply));
+                        });
   };
 }
 

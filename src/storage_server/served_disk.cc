@@ -10,7 +10,8 @@
 namespace fairfs {
 
 ServedDisk::ServedDisk(Executor& executor, Transport& transport, LeaderClient& leader, const ClusterMap& map,
-                       ShardDisk disk, const DiskOptions& options, Task on_slowdown)
+                       ShardDisk disk, const DiskOptions& options, Task on_slowdown,
+                       std::function<void(uint64_t)> on_repair_payload)
     : scope_(executor, transport),
       leader_(leader),
       map_(map),
@@ -19,6 +20,7 @@ ServedDisk::ServedDisk(Executor& executor, Transport& transport, LeaderClient& l
       min_cell_size_(options.min_cell_size),
       run_in_background_(options.run_in_background),
       on_slowdown_(std::move(on_slowdown)),
+      on_repair_payload_(std::move(on_repair_payload)),
       start_time_(executor.GetTime()),
       incarnation_((disk_.incarnation ? *disk_.incarnation : executor.GenerateRandom()) | 1),
       device_(executor_, *disk_.device),
@@ -138,6 +140,7 @@ void ServedDisk::HandleMapChange() {
   replicas_ = std::make_unique<ReplicaSet>(DiskContext{executor_, transport_, *engine_, map_, info->id},
                                            incarnation_, start_time_);
   replicas_->context().is_reopened = disk_.expected_uuid != 0;
+  replicas_->context().on_repair_payload = on_repair_payload_;
   queue_.SetPool(info->pool);
   replicas_->context().flash_shares.SetCallbacks(
       [this](JobId job) { return queue_.GetJobWeight(job); },

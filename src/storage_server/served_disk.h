@@ -51,8 +51,10 @@ class ServedDisk {
  public:
   // The references must outlive this object. `map` may change; HandleMapChange reports that.
   // `on_slowdown` runs in a task of its own when the disk has become much slower, or a job begins to spill.
+  // See DiskContext for `on_repair_payload`.
   ServedDisk(Executor& executor, Transport& transport, LeaderClient& leader, const ClusterMap& map,
-             ShardDisk disk, const DiskOptions& options, Task on_slowdown);
+             ShardDisk disk, const DiskOptions& options, Task on_slowdown,
+             std::function<void(uint64_t)> on_repair_payload);
 
   void HandleMapChange();
   // Writes a WitnessLogRecord, unless the last one is recent.
@@ -110,6 +112,7 @@ class ServedDisk {
   const uint32_t min_cell_size_;
   const BackgroundRunner run_in_background_;
   Task on_slowdown_;
+  const std::function<void(uint64_t)> on_repair_payload_;
   const TimePoint start_time_;
   const uint64_t incarnation_;
   uint64_t opened_sequence_ = 0;

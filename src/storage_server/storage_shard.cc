@@ -132,8 +132,9 @@ StorageShard::StorageShard(Executor& executor, Transport& transport, ShardOption
 ServedDisk& StorageShard::AddDisk(ShardDisk disk) {
   empty_slots_.erase(disk.slot);
   // Each millisecond until the leader moves writes off a slow disk adds several to its queue.
-  disks_.push_back(std::make_unique<ServedDisk>(executor_, transport_, leader_, map(), std::move(disk),
-                                                options_.disk, [this] { heartbeats_.SendHeartbeat(); }));
+  disks_.push_back(std::make_unique<ServedDisk>(
+      executor_, transport_, leader_, map(), std::move(disk), options_.disk,
+      [this] { heartbeats_.SendHeartbeat(); }, std::bind_front(&LinkScheduler::RecordRepairPayload, &link_)));
   counters_.AddQueue(disks_.back()->queue());
   return *disks_.back();
 }
@@ -475,8 +476,14 @@ void StorageShard::RegisterMemberHandlers() {
       [](ServedDisk&, GroupReplica& replica, const auto&, const Buffer&, auto done) {
         replica.MergeFromPrimary(OmitPayload(std::move(done)));
       });
-  RegisterGroupHandler<FetchRequest>([](ServedDisk&, GroupReplica& replica, auto request, const Buffer&,
-                                        auto done) { replica.Fetch(std::move(request), std::move(done)); });
+  RegisterGroupHandler<FetchRequest>(
+      [this](ServedDisk& disk, GroupReplica& replica, auto request, const Buffer&, auto done) {
+        const auto pace_reply = [&, receiver = request.repaired_disk](ReplyCallback<FetchRequest> send) {
+          if (!receiver) return send;
+          return link_.PaceRepairReply(disk, *receiver, {kRepairJob}, std::move(send));
+        };
+        replica.Fetch(std::move(request), pace_reply, std::move(done));
+      });
   RegisterGroupHandler<OfferCopyRequest>(
       [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
         RestoreLostPieces(replica.context(), request.source, OmitPayload(std::move(done)));

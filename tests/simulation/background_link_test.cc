@@ -20,13 +20,14 @@ class LimitedLinkCluster {
  public:
   struct Traffic {
     uint64_t byte_count = 0;
-    uint64_t message_count = 0;  // With data.
+    uint64_t message_count = 0;  // With data, on a limited link.
     Duration queue_time{};       // The sum over those messages of their waits behind others.
 
     Duration GetMeanQueueTime() const { return queue_time / std::max<uint64_t>(message_count, 1); }
   };
 
-  explicit LimitedLinkCluster(bool has_migration = true)
+  explicit LimitedLinkCluster(bool has_migration = true, uint32_t disks_per_shard = 1,
+                              uint32_t shard_count = 1)
       : cluster_(executor_, executor_,
                  {.migration = MigrationConfig{.is_automatic = has_migration},
                   .flash_per_server = has_migration ? 1U : 0U,
@@ -36,7 +37,8 @@ class LimitedLinkCluster {
     spdlog::cfg::load_env_levels();
     cluster_.network().SetDeliveryPolicy(
         [this](const Envelope& envelope) { return ChooseDelivery(envelope); });
-    for (uint32_t index = 0; index < kServerCount; ++index) cluster_.AddServer(1, 1, 64 * kGiB, {200 * kMiB});
+    for (uint32_t index = 0; index < kServerCount; ++index)
+      cluster_.AddServer(shard_count, disks_per_shard, 64 * kGiB, {200 * kMiB});
     executor_.RunFor(10s);
   }
 
@@ -54,6 +56,15 @@ class LimitedLinkCluster {
   void LimitStorageLinks(double mbit_s) {
     for (uint32_t index = 0; index < kServerCount; ++index)
       LimitLink(fmt::format("storage{}", index), mbit_s);
+  }
+
+  void DrainServer(ServerId server) {
+    for (const DiskInfo& disk : GetStatus().map.disks) {
+      if (disk.server != server) continue;
+      const SetDiskModeRequest request{.disk = disk.id, .mode = DiskMode::kDraining};
+      EXPECT_OK(WaitForResult<SetDiskModeRequest::Reply>(
+          executor_, [&](auto done) { client_.CallMetadata(request, {}, std::move(done)); }));
+    }
   }
 
   void PutFile(uint64_t size) {
@@ -125,7 +136,7 @@ class LimitedLinkCluster {
       link_time = std::max(link_time, time);
       queue_time = std::max(queue_time, time - ConvertFromSeconds(envelope.size / link.bytes_per_second));
     }
-    ++traffic.message_count;
+    if (link_time > 0s) ++traffic.message_count;
     traffic.queue_time += queue_time;
     delivery.delay += link_time;
     return delivery;
@@ -249,6 +260,28 @@ TEST(BackgroundLinkTest, BackfillQueuesLittle) {
     const Duration duration = cluster.WaitForStatus(is_repaired, timeout);
     EXPECT_LT(duration, timeout);
     ExpectShortQueue(cluster, FetchRequest::kType, mbit_s, duration);
+  }
+}
+
+// The drained server is the source for many disks, or each other server's disks all receive.
+TEST(BackgroundLinkTest, BackfillsOfManyDisksShareTheirServersLink) {
+  constexpr uint64_t kSize = 512 * kMiB;
+  constexpr double kMbitS = 15;
+  for (const std::string host : {"storage0", "storage1"}) {
+    SCOPED_TRACE(host);
+    LimitedLinkCluster cluster(/*has_migration=*/false, /*disks_per_shard=*/6, /*shard_count=*/2);
+    cluster.PutFile(kSize);
+    cluster.LimitLink(host, kMbitS);
+    cluster.DrainServer(ServerId{0});
+    const auto is_drained = [](const ClusterStatus& status) {
+      return std::ranges::none_of(status.map.disks,
+                                  [](const DiskInfo& disk) { return disk.mode == DiskMode::kDraining; });
+    };
+    const Duration timeout = 20s + ComputeLinkTime(kSize / 2, kMbitS);
+    const Duration duration = cluster.WaitForStatus(is_drained, timeout);
+    EXPECT_LT(duration, timeout);
+    EXPECT_LT(cluster.GetTraffic(FetchRequest::kType).byte_count, 1.3 * 2 * kSize / kServerCount);
+    ExpectShortQueue(cluster, FetchRequest::kType, kMbitS, duration);
   }
 }
 
