@@ -68,8 +68,10 @@ TEST_F(StorageShardAccessTest, CapabilityCoversOneFileAndJobUntilItExpires) {
 }
 
 TEST_F(StorageShardAccessTest, ChunkReadNeedsTheReadCapabilityOfItsFileAndJob) {
-  const ReadChunkRequest allowed{
-      .file = kFile, .capability = BuildTarget(true, false).capability, .tag = {kJob}};
+  ReadChunkRequest allowed{.file = kFile, .capability = BuildTarget(true, false).capability, .tag = {kJob}};
+  EXPECT_ERROR(Call(allowed), ErrorCode::kPermissionDenied);
+  allowed.chunk.base = allowed.grant.first = allowed.grant.last = BaseId{1};
+  key_.SignGrant(kFile, kUid, allowed.grant);
   EXPECT_ERROR(Call(allowed), ErrorCode::kUnavailable);
   std::vector<ReadChunkRequest> requests(3, allowed);
   requests[0].file = FileId{8};
