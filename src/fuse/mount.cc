@@ -6,6 +6,7 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
+#include <sys/stat.h>
 #include <sys/xattr.h>
 
 #include <climits>
@@ -190,9 +191,18 @@ void AnnounceAbort(const std::string& directory) {
   end.wait_for(kLeaseExpiryTime);
 }
 
+// Sends no request. Before Linux 5.8 it misses the bind mount of anything but the file system's root.
+bool IsMountRoot(const FileDescriptor& descriptor) {
+  struct statx status {};
+  if (statx(descriptor.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status) != 0) return false;
+  return (status.stx_attributes_mask & STATX_ATTR_MOUNT_ROOT) != 0
+             ? (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0
+             : status.stx_ino == FUSE_ROOT_ID;
+}
+
 bool IsAbortAnnouncement(std::string_view request) {
   const auto header = ReadFuseStruct<fuse_in_header>(request);
-  if (header.opcode != FUSE_GETXATTR || header.nodeid != FUSE_ROOT_ID) return false;
+  if (header.opcode != FUSE_GETXATTR) return false;
   const std::string_view name = request.substr(sizeof(header) + sizeof(fuse_getxattr_in));
   return name.substr(0, name.find('\0')) == kAbortAttribute;
 }
@@ -215,10 +225,17 @@ Result<void> Unmount(const std::string& directory, UnmountMode mode) {
         RunProgram({"fusermount3", mode == UnmountMode::kIfUnused ? "-u" : "-uz", "--", directory}));
     return {};
   }
-  if (mode == UnmountMode::kForced) AnnounceAbort(directory);
+  // The announcement ends the mount, and a path such as "." cannot be resolved afterwards.
+  const FileDescriptor root(mode == UnmountMode::kForced ? open(directory.c_str(), O_PATH | O_CLOEXEC) : -1);
+  std::string path = directory;
+  if (root && IsMountRoot(root)) {
+    // The /proc of another PID namespace has no "self".
+    if (access("/proc/self/fd", F_OK) == 0) path = fmt::format("/proc/self/fd/{}", root.get());
+    AnnounceAbort(path);
+  }
   const int flags =
       (mode == UnmountMode::kIfUnused ? 0 : MNT_DETACH) | (mode == UnmountMode::kForced ? MNT_FORCE : 0);
-  if (umount2(directory.c_str(), flags) == 0) return {};
+  if (umount2(path.c_str(), flags) == 0) return {};
   if (errno == EINVAL) return MakeError(ErrorCode::kInvalidArgument, "{} is not a mount point", directory);
   return MakeSystemError(errno, errno == EBUSY ? directory + " (--force fails its open files)" : directory);
 }
