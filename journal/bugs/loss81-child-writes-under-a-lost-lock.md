@@ -27,8 +27,12 @@ if another user has a lock. If one of them has set that lock or opened its descr
 All three forms in `mount/lost_lock_does_not_stop_other_user` failed before. It costs one read of /proc for each ancestor. Five older tests used a child of the lock's holder as their unrelated process, and now use an orphan.
 Fencing every user was rejected, because one user's lost lock would stop the whole node.
 
+**Two more cases**, from a model tester. The list omitted the caller's own process, so a holder could write after `setuid`. It now counts unless its real uid is root, which exempts a file server that changes only its effective or file system uid.
+A descendant's descriptor from before the latest lock was missed too. Each granted lock now scans the mount's descriptors, and reads the ancestors of another user's writable one once.
+The tests are `mount/lost_lock_does_not_stop_holder_after_setuid` and `mount/lost_lock_misses_descendant_with_earlier_descriptor`. The cost of the scan was not measured.
+
 **Still open** (that script with `--other-node`). For `flock FILE ssh HOST COMMAND`, the writing node gets the same requests as from a program that needs no lock, so no fix is possible.
-The same holds for another user's process that does not descend from the holder. A descriptor that a descendant has opened before the lock is not covered either.
+The same holds for another user's process that does not descend from the holder. Not covered either are a holder whose real uid is root (`--effective-uid`), and a descriptor from before the lock whose opener has exited.
 
 **Cost.** One more round trip for each piece of an overwrite while its user holds any lock on that client ([measured](../io-threads.md#writes-under-a-lock)), and one more metadata read for each lock request.
 

@@ -37,15 +37,40 @@ bool IsChangeByCaller(std::string_view request) {
   }
 }
 
-// Omits the thread's own process, which may act for several users, as a file server does.
-std::set<uint32_t> ListAncestors(uint32_t thread_id) {
+std::set<uint32_t> ListAncestors(const ProcessStatus& status) {
   std::set<uint32_t> process_ids;
-  for (uint32_t id = ReadProcessStatus(thread_id).parent_id; id != 0 && process_ids.insert(id).second;)
+  for (uint32_t id = status.parent_id; id != 0 && process_ids.insert(id).second;)
     id = ReadProcessStatus(id).parent_id;
   return process_ids;
 }
 
+// A process that keeps root as its real uid may act for several users, as a file server does.
+bool DependsOnOwnLocks(const ProcessStatus& status) { return status.real_uid != 0; }
+
+// For a shell's `flock 9`, the shell opens the file, and a child sets the lock and exits.
+bool IsHeldByAny(const MountHandle& holder, const std::set<uint32_t>& process_ids) {
+  return process_ids.contains(holder.opener.first) ||
+         holder.file->HasLock([&](const FileLock& lock) { return process_ids.contains(lock.pid); });
+}
+
+bool IsCovered(const MountHandle& holder, uint32_t uid) {
+  return holder.opener.second == uid || holder.file->GetDependentUids().contains(uid);
+}
+
 }  // namespace
+
+void InheritedLocks::AddEarlierOpeners(const MountHandle& holder,
+                                       const std::vector<std::shared_ptr<MountHandle>>& open_handles) {
+  for (const std::shared_ptr<MountHandle>& handle : open_handles) {
+    const uint32_t process_id = handle->opener_process_id;
+    if (process_id == 0 || handle->is_released || IsCovered(holder, handle->opener.second)) continue;
+    if (!handle->opener_ancestor_ids)
+      handle->opener_ancestor_ids = ListAncestors(ReadProcessStatus(process_id));
+    if (IsHeldByAny(holder, *handle->opener_ancestor_ids) ||
+        (IsHeldByAny(holder, {process_id}) && DependsOnOwnLocks(ReadProcessStatus(process_id))))
+      holder.file->AddDependentUid(handle->opener.second);
+  }
+}
 
 void InheritedLocks::RecordHolder(const MountHandle& handle) {
   holders_.try_emplace(handle.number, handle.weak_from_this());
@@ -64,16 +89,16 @@ void InheritedLocks::RecordRequest(std::string_view request) {
   if (holders_.empty() || !IsChangeByCaller(request)) return;
   ErasePastHolders();
   const auto header = ReadFuseStruct<fuse_in_header>(request);
-  std::optional<std::set<uint32_t>> ancestor_ids;
+  std::optional<std::set<uint32_t>> process_ids;
   for (const auto& [number, weak_handle] : holders_) {
     const std::shared_ptr<const MountHandle> handle = weak_handle.lock();
-    if (handle->opener.second == header.uid || handle->file->GetDependentUids().contains(header.uid))
-      continue;
-    if (!ancestor_ids) ancestor_ids = ListAncestors(header.pid);
-    // For a shell's `flock 9`, the shell opens the file, and a child sets the lock and exits.
-    if (ancestor_ids->contains(handle->opener.first) ||
-        handle->file->HasLock([&](const FileLock& lock) { return ancestor_ids->contains(lock.pid); }))
-      handle->file->AddDependentUid(header.uid);
+    if (IsCovered(*handle, header.uid)) continue;
+    if (!process_ids) {
+      const ProcessStatus status = ReadProcessStatus(header.pid);
+      process_ids = ListAncestors(status);
+      if (DependsOnOwnLocks(status)) process_ids->insert(status.process_id);
+    }
+    if (IsHeldByAny(*handle, *process_ids)) handle->file->AddDependentUid(header.uid);
   }
 }
 

@@ -14,6 +14,9 @@ class InheritedLocks {
  public:
   // Call once `handle` may have got a lock.
   void RecordHolder(const MountHandle& handle);
+  // Covers the writable `open_handles` that descendants have opened before `holder` got its lock.
+  static void AddEarlierOpeners(const MountHandle& holder,
+                                const std::vector<std::shared_ptr<MountHandle>>& open_handles);
   // For each request of the kernel, before its handler runs.
   void RecordRequest(std::string_view request);
 

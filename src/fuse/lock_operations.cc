@@ -165,8 +165,10 @@ void SetResolvedLock(const KernelRequest& request, const MountHandle& handle, co
                 ->lock_owners.insert_or_assign({lock.kind, lock.owner}, &handle)
                 .second;
   };
-  Callback<void> reply = [request, &handle, record_owner, wait](Result<void> result) {
+  Callback<void> reply = [request, &handle, record_owner, wait, mode = lock.mode](Result<void> result) {
     request.mount().inherited_locks.RecordHolder(handle);
+    if (result && mode != LockMode::kUnlocked)
+      InheritedLocks::AddEarlierOpeners(handle, request.mount().files.ListHandles());
     record_owner();  // Another thread's close may have removed it during the wait.
     const bool is_interrupted = !result && request.options().cancellation->IsCancelled() &&
                                 (wait || result.error().code != ErrorCode::kWouldBlock);

@@ -14,8 +14,11 @@ class KernelFile;
 struct MountHandle : std::enable_shared_from_this<MountHandle> {
   uint64_t number = 0;  // The FUSE file handle.
   FileId id;
-  std::pair<uint32_t, uint32_t> opener;  // Its thread id and uid.
-  uint32_t opener_process_id = 0;        // If it is writable.
+  std::pair<uint32_t, uint32_t> opener;    // Its thread id and uid.
+  uint32_t opener_process_id = 0;          // If it is writable.
+  TimePoint open_time = TimePoint::min();  // Precedes its OpenRequest.
+  // The ancestors of `opener_process_id`, once another user has got a lock.
+  std::optional<std::set<uint32_t>> opener_ancestor_ids;
   std::string opener_program;  // From IdentifyProgram, while the first write may change the settings.
   // Present during AdoptWriterSettings. The other writes, which wait for it.
   std::optional<std::vector<Task>> adoption_waiters;

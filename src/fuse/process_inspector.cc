@@ -545,7 +545,7 @@ ProcessStatus ReadProcessStatus(uint32_t thread_id) {
   std::istringstream groups = GetField(text, "\nGroups:");
   for (uint32_t group = 0; groups >> group;) status.groups.push_back(group);
   uint32_t skipped_uid = 0;
-  GetField(text, "\nUid:") >> skipped_uid >> skipped_uid >> skipped_uid >> status.file_system_uid;
+  GetField(text, "\nUid:") >> status.real_uid >> skipped_uid >> skipped_uid >> status.file_system_uid;
   GetField(text, "\nCapEff:") >> std::hex >> status.effective_capabilities;
   // The kernel marks every thread with SIGKILL when any signal is about to terminate the process.
   uint64_t pending_signals = 0;

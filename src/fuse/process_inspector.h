@@ -19,6 +19,7 @@ struct ProcessStatus {
   uint32_t process_id = 0;  // The thread group; 0 if the thread is gone or in another pid namespace.
   uint32_t parent_id = 0;
   std::vector<uint32_t> groups;
+  uint32_t real_uid = 0;
   uint32_t file_system_uid = 0;
   uint64_t effective_capabilities = 0;
   bool is_being_killed = false;
