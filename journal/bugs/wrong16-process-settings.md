@@ -28,3 +28,7 @@ The mount cannot see a shell's variables: `environ_read` (fs/proc/base.c) copies
 **Tests.** `tests/integration/test_mount_isolation.py`.
 
 **Cost.** An open waits while its own process holds its memory map. Each open reads one more file of `/proc`, and each metadata request makes one `stat` there. Each write of a write-behind descriptor reads the caller's name and auxiliary vector there. Not measured.
+
+**AIO.** A tester noted that the auxiliary vector needs the lock that an exec holds, and that an exec waits for its thread's AIO. So reading it on the event loop could deadlock the mount, although Linux 7.3 showed no hang.
+A buffered write with `O_DIRECT` now reads the environment on another thread each time, with a timeout. For 4 KiB, the median of two runs rose from 36 and 46 µs to 92 and 126 µs on a busy machine.
+The system call of a possible append is still read on the event loop, under the same lock.

@@ -109,6 +109,9 @@ class FileHandle {
   virtual void RecordRead() = 0;
   // For a caller that uses this handle for another open, at which the file has `attributes`.
   virtual void RecordReuse(const FileAttributes& attributes) = 0;
+  // For a user other than the opener. After each reopen, no write is sent until the leader has cleared the
+  // set-id bits for `writer`. Waits until the handle is confirmed, so that no earlier reopen is in flight.
+  virtual void AddWriter(const RequestContext& writer, const CallOptions& options, Callback<void> done) = 0;
   // The caller is about to set the modification time, so that of the writes so far is never reported.
   virtual void DiscardModificationTime() = 0;
   // Returns the number of bytes read, which is less than `data.size()` only at the end of the file.

@@ -229,8 +229,22 @@ void HandleState::Reopen(HandleId lost_id, const Deadline& deadline, Callback<vo
   context_.metadata.Call(
       open_request_, {},
       [self = shared_from_this(), send_time = context_.executor.GetTime()](Result<OpenReply> reply) {
-        self->HandleReopenReply(send_time, std::move(reply));
+        self->ReportWriters(/*first_uid=*/0, send_time, std::move(reply));
       });
+}
+
+void HandleState::ReportWriters(uint64_t first_uid, TimePoint send_time, Result<OpenReply> reply) {
+  const auto writer = writers_.lower_bound(first_uid);
+  if (!reply || writer == writers_.end()) return HandleReopenReply(send_time, std::move(reply));
+  RecordAccessRequest request{writer->second, file(), reply->handle, /*is_write=*/true};
+  // The leader refuses this only if the new handle has expired too, and `send_time` then confirms nothing.
+  context_.metadata.Call(std::move(request), {},
+                         [self = shared_from_this(), uid = writer->first, send_time,
+                          reply = std::move(reply)](const Result<EmptyReply>& reported) mutable {
+                           const bool must_retry =
+                               !reported && reported.error().code == ErrorCode::kOutcomeUnknown;
+                           self->ReportWriters(must_retry ? uid : uid + 1, send_time, std::move(reply));
+                         });
 }
 
 // A session loses its handles and its locks together.

@@ -1,6 +1,7 @@
 // What the metadata leader has granted to one open handle, and what the handle has written.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 #include <vector>
@@ -117,6 +118,9 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   // See OpenRequest::will_prepare_write.
   void SetWillPrepareWrite(bool will_prepare_write) { open_request_.will_prepare_write = will_prepare_write; }
 
+  // See FileHandle::AddWriter.
+  void AddWriter(const RequestContext& writer) { writers_.insert_or_assign(writer.credentials.uid, writer); }
+
   // Counts a write when it starts. Returns the total length of the earlier ones.
   uint64_t AddWrittenBytes(uint64_t length) { return std::exchange(written_bytes_, written_bytes_ + length); }
   void RecordWrite(uint64_t generation, uint64_t data_end);
@@ -151,6 +155,8 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   void SendClose(Callback<void> done);
   // Replaces `lost_id`, unless that has happened already.
   void Reopen(HandleId lost_id, const Deadline& deadline, Callback<void> done);
+  // Reports the `writers_` from `first_uid` on under the new id, and then calls HandleReopenReply.
+  void ReportWriters(uint64_t first_uid, TimePoint send_time, Result<OpenReply> reply);
   void HandleReopenReply(TimePoint send_time, Result<OpenReply> reply);
 
   ClientContext& context_;
@@ -167,7 +173,8 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   // The ranges that their owners have locked in any mode and not unlocked. A lost one has mode kUnlocked.
   std::vector<FileLock> locks_;
   std::set<uint32_t> dependent_uids_;
-  bool has_lost_lock_ = false;  // Whether `locks_` has a lost range.
+  std::map<uint64_t, RequestContext> writers_;  // By uid.
+  bool has_lost_lock_ = false;                  // Whether `locks_` has a lost range.
   uint64_t lock_loss_count_ = 0;
   Capability capability_;
   TimePoint renewal_time_;

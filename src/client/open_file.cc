@@ -421,6 +421,11 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     access_.handle->VerifyLocks(access_.handle->lock_loss_count(), MakeDeadline(options), std::move(done));
   }
 
+  void AddWriter(const RequestContext& writer, const CallOptions& options, Callback<void> done) override {
+    access_.handle->AddWriter(writer);
+    access_.handle->Confirm(/*generation=*/0, MakeDeadline(options), std::move(done));
+  }
+
   void AddDependentUid(uint32_t uid) override { access_.handle->AddDependentUid(uid); }
   const std::set<uint32_t>& GetDependentUids() const override { return access_.handle->dependent_uids(); }
 

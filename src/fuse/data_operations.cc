@@ -513,10 +513,11 @@ void SendWrite(const SharedWrite& write, KernelFile& kernel, WritePosition posit
                                              request.options(), finish);
   }
   if (!handle->has_write_behind || (open_flags & O_DSYNC) == 0) {
-    return ApplyWriterSettings(request, handle, [write, prefix, finish] {
-      write->handle->file->WriteWithPrefix(write->offset, write->data.view(), write->request.options(),
-                                           prefix, finish);
-    });
+    return ApplyWriterSettings(
+        request, handle, /*may_be_asynchronous=*/(open_flags & O_DIRECT) != 0, [write, prefix, finish] {
+          write->handle->file->WriteWithPrefix(write->offset, write->data.view(), write->request.options(),
+                                               prefix, finish);
+        });
   }
   handle->file->WriteBack({&extent, 1}, /*condition=*/std::nullopt, request.options(),
                           [write, finish](Result<void> written) {
@@ -784,7 +785,7 @@ void CopyRange(fuse_req_t raw_request, fuse_ino_t, off_t source_offset, fuse_fil
   const auto start = [writer, copy](const KernelRequest& self) {
     VerifyOwnerLocks(self, *writer, SelectLocksOfThread(self.GetThreadId()), [self, writer, copy] {
       ClearSetIdBitsForWriter(self, writer, [self, writer, copy] {
-        ApplyWriterSettings(self, writer, [copy] { copy->Start(); });
+        ApplyWriterSettings(self, writer, /*may_be_asynchronous=*/false, [copy] { copy->Start(); });
       });
     });
   };

@@ -108,12 +108,13 @@ void OpenHandle(const KernelRequest& request, OpenRequest open, int flags, const
   open.buffers_by_default =
       MayBufferWrites(flags) && process_setting.value_or(request.mount().write_behind_bytes) != 0;
   open.obeys_write_behind_attribute = MayBufferWrites(flags) && !process_setting;
-  auto finish = [flags, process_setting, on_success](const KernelRequest& self,
-                                                     std::shared_ptr<FileHandle> file) {
+  auto finish = [flags, process_setting, on_success, open_time = request.mount().loop.GetTime()](
+                    const KernelRequest& self, std::shared_ptr<FileHandle> file) {
     const uint64_t write_behind_bytes = ChooseWriteBehindBytes(self.mount(), *file, flags, process_setting);
     file->SetWriteBehindBytes(write_behind_bytes);
     const std::shared_ptr<MountHandle> handle =
         BuildHandle(self, self.mount().read_cache.CloseWithLastOwner(std::move(file)), flags);
+    handle->open_time = open_time;
     if (handle->is_writable) handle->opener_program = IdentifyProgram(self.GetThreadId());
     handle->has_write_behind = write_behind_bytes != 0;
     if (handle->has_write_behind)
@@ -505,21 +506,84 @@ class SettingsAdoption : public std::enable_shared_from_this<SettingsAdoption> {
   uint64_t write_behind_bytes_ = 0;
 };
 
+// Sends the request of ClearSetIdBitsForWriter. The write does not wait for the reply if the cluster has no
+// leader and the file certainly has no set-id bit.
+class WriterReport : public std::enable_shared_from_this<WriterReport> {
+ public:
+  WriterReport(KernelRequest request, const std::shared_ptr<MountHandle>& handle, Task done)
+      : request_(std::move(request)), handle_(handle), done_(std::move(done)) {}
+
+  void Start(const RequestContext& writer) {
+    const std::shared_ptr<MountHandle> handle = handle_.lock();
+    key_ = {handle->file->Save().id, writer.credentials.uid};
+    request_.mount().client.CallMetadata(
+        RecordAccessRequest{writer, handle->id, key_.first, /*is_write=*/true}, {kNoTimeout},
+        [self = shared_from_this()](const Result<EmptyReply>& reply) { self->HandleReply(reply); });
+    ScheduleOutageCheck();
+  }
+
+ private:
+  static constexpr Duration kOutageCheckInterval = 50ms;
+
+  void ScheduleOutageCheck() {
+    request_.mount().loop.ScheduleAfter(kOutageCheckInterval,
+                                        [self = shared_from_this()] { self->CheckOutage(); });
+  }
+
+  void CheckOutage() {
+    const std::shared_ptr<MountHandle> handle = handle_.lock();
+    if (!done_ || !handle) return;
+    if (request_.options().cancellation->IsCancelled()) return Finish(EINTR);
+    MountState& mount = request_.mount();
+    LeaseClient& leases = mount.client.GetLeaseClient();
+    if (mount.files.MayHaveSetIdBits(*handle) || !leases.HasNoLeaderSinceExpiry() || leases.IsValid())
+      return ScheduleOutageCheck();
+    handle->reported_writers.insert(key_);
+    Finish(0);
+  }
+
+  void HandleReply(const Result<EmptyReply>& reply) {
+    const std::shared_ptr<MountHandle> handle = handle_.lock();
+    if (!handle) return;
+    if (!reply) handle->reported_writers.erase(key_);
+    if (!done_) return;
+    if (reply) handle->reported_writers.insert(key_);
+    // If the handle has just expired, the leader checks the writer's own permission. The reopen then reports.
+    const bool is_expired = !reply && reply.error().code == ErrorCode::kPermissionDenied &&
+                            !request_.mount().files.HasKnownSetIdBits(*handle);
+    Finish(reply || is_expired ? 0 : ConvertToErrno(reply.error().code));
+  }
+
+  void Finish(int error_number) {
+    Task done = std::exchange(done_, nullptr);
+    error_number == 0 ? done() : request_.ReplyError(error_number);
+  }
+
+  const KernelRequest request_;  // Answered once `done_` is null.
+  const std::weak_ptr<MountHandle> handle_;
+  Task done_;
+  std::pair<HandleId, uint32_t> key_;  // For MountHandle::reported_writers.
+};
+
 }  // namespace
 
 // A shell opens a redirection before the exec that gives the program its exported variables. The wait has a
 // timeout, because an mmap holds the memory map while it waits for the file's writes.
 void ApplyWriterSettings(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle,
-                         Task done) {
+                         bool may_be_asynchronous, Task done) {
   if (!handle->has_write_behind) return done();
-  const std::string thread_key = IdentifyProgramRun(request.GetThreadId());
-  if (handle->inspected_writers.contains(thread_key)) return done();
-  const std::string process_key = IdentifyProgramRun(ReadProcessId(request.GetThreadId()));
-  const auto record_writer = [handle, thread_key, process_key] {
+  // An exec can wait for its thread's AIO while it holds the lock that IdentifyProgramRun needs.
+  std::vector<std::string> keys;
+  if (!may_be_asynchronous) {
+    keys.push_back(IdentifyProgramRun(request.GetThreadId()));
+    if (handle->inspected_writers.contains(keys.back())) return done();
+    keys.push_back(IdentifyProgramRun(ReadProcessId(request.GetThreadId())));
+  }
+  const auto record_writer = [handle, keys] {
     if (handle->inspected_writers.size() >= kMaxInspectedWriterCount) handle->inspected_writers.clear();
-    handle->inspected_writers.insert({thread_key, process_key});
+    handle->inspected_writers.insert(keys.begin(), keys.end());
   };
-  if (handle->inspected_writers.contains(process_key)) {
+  if (!keys.empty() && handle->inspected_writers.contains(keys.back())) {
     record_writer();
     return done();
   }
@@ -558,20 +622,13 @@ void ClearSetIdBitsForWriter(const KernelRequest& request, const std::shared_ptr
                              Task done) {
   const uint32_t uid = fuse_req_ctx(request.get())->uid;
   if (handle->opener.second != 0 || uid == 0) return done();
-  const std::pair writer(handle->file->Save().id, uid);
-  if (handle->reported_writers.contains(writer)) return done();
-  request.mount().client.CallMetadata(
-      RecordAccessRequest{request.BuildContext(), handle->id, writer.first, /*is_write=*/true},
-      request.options(),
-      [request, handle, writer, done = std::move(done)](const Result<EmptyReply>& reply) mutable {
-        if (reply) handle->reported_writers.insert(writer);
-        const std::optional<FileAttributes> latest = request.mount().files.FindKernelAttributes(handle->id);
-        const uint32_t mode = handle->file->GetAttributes().mode | (latest ? latest->mode : 0);
-        // After a session expiry the leader checks the writer's own permission, until the write's reopen.
-        if (reply ||
-            (reply.error().code == ErrorCode::kPermissionDenied && (mode & (S_ISUID | S_ISGID)) == 0))
-          return done();
-        request.ReplyError(ConvertToErrno(reply.error().code));
+  if (handle->reported_writers.contains({handle->file->Save().id, uid})) return done();
+  const RequestContext writer = request.BuildContext();
+  handle->file->AddWriter(
+      writer, request.options(),
+      [request, handle, writer, done = std::move(done)](const Result<void>& confirmed) mutable {
+        if (!confirmed) return request.ReplyError(ConvertToErrno(confirmed.error().code));
+        std::make_shared<WriterReport>(request, handle, std::move(done))->Start(writer);
       });
 }
 

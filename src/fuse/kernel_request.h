@@ -115,7 +115,8 @@ void AdoptWriterSettings(const KernelRequest& request, const std::shared_ptr<Mou
 void ClearSetIdBitsForWriter(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle,
                              Task done);
 // Turns the write-behind of `handle` off if the writing process has done so, and then runs `done`.
-void ApplyWriterSettings(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle, Task done);
+void ApplyWriterSettings(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle,
+                         bool may_be_asynchronous, Task done);
 
 // Answers a kDrainWrites notice of DrainPurpose::kClosedLocks or kExecution.
 void HandleCloseNotice(MountState& mount, const LeaseNotice& notice, NoticeCallback done);

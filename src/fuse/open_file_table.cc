@@ -220,6 +220,15 @@ std::optional<FileAttributes> OpenFileTable::FindKernelAttributes(FileId file) {
   return attributes;
 }
 
+bool OpenFileTable::HasKnownSetIdBits(const MountHandle& handle) {
+  const std::optional<FileAttributes> latest = FindKernelAttributes(handle.id);
+  return ((handle.file->GetAttributes().mode | (latest ? latest->mode : 0)) & (S_ISUID | S_ISGID)) != 0;
+}
+
+bool OpenFileTable::MayHaveSetIdBits(const MountHandle& handle) {
+  return handle.open_time <= set_id_notice_time_ || HasKnownSetIdBits(handle);
+}
+
 void OpenFileTable::ApplyPermissions(FileId file, Task done) {
   const std::shared_ptr<KernelPermissions>* found = FindPermissions(file);
   const std::shared_ptr<KernelPermissions> permissions = found == nullptr ? nullptr : *found;
@@ -349,6 +358,7 @@ void OpenFileTable::HandleNotice(const LeaseNotice& notice, NoticeCallback done)
   metadata_.Erase(notice.file);
   timeouts_.Revoke(notice.file);
   if (const std::optional<FilePermissions>& changed = notice.permissions) {
+    if ((changed->mode & (S_ISUID | S_ISGID)) != 0) set_id_notice_time_ = context_.executor.GetTime();
     RecordPermissions(
         {.inode = notice.file.value, .mode = changed->mode, .uid = changed->uid, .gid = changed->gid});
     return ApplyPermissions(notice.file, [done = std::move(done)]() mutable { done(false); });
@@ -359,6 +369,8 @@ void OpenFileTable::HandleNotice(const LeaseNotice& notice, NoticeCallback done)
 }
 
 void OpenFileTable::HandleRenewal(TimePoint expiry_time) {
+  const LeaseTicket ticket = context_.client.GetLeaseClient().CreateTicket();
+  if (std::exchange(renewed_epoch_, ticket.epoch) != ticket.epoch) set_id_notice_time_ = ticket.time;
   agent_.Send({.kind = AgentCommand::Kind::kRenew, .expiry_time = expiry_time});
 }
 

@@ -86,6 +86,9 @@ class OpenFileTable final : public LeaseCache {
   void RemoveHandle(const MountHandle& handle);
   MountHandle& GetHandle(uint64_t number) const { return *handles_.at(number); }
   std::vector<std::shared_ptr<MountHandle>> ListHandles() const;
+  bool HasKnownSetIdBits(const MountHandle& handle);
+  // Whether the file of the writable `handle` may have had a set-id bit while the mount's leases last held.
+  bool MayHaveSetIdBits(const MountHandle& handle);
 
   // Returns a failure of buffered writes that no fsync has reported, also of closed handles. An exit and a
   // shell ignore the error of a close.
@@ -163,6 +166,9 @@ class OpenFileTable final : public LeaseCache {
   std::map<FileId, MountFile> files_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<MountHandle>> handles_;  // By number.
   uint64_t last_handle_number_ = 0;
+  LeaseEpoch renewed_epoch_ = 0;
+  // Since then the mount has missed no notice, and none has had a set-id bit. One can overtake an OpenReply.
+  TimePoint set_id_notice_time_;
   absl::flat_hash_map<FileId, ClosedFile> closed_files_;            // See TrackPermissions.
   absl::flat_hash_map<FileId, UnreportedError> unreported_errors_;  // Of closed handles.
   // Closed in this period or the previous one with an unbounded size, which the kernel may still have.

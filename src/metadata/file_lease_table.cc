@@ -1,6 +1,7 @@
 #include "metadata/file_lease_table.h"
 
 #include <absl/hash/hash.h>
+#include <sys/stat.h>
 
 #include "metadata/operations.h"
 #include "metadata/paths.h"
@@ -135,14 +136,20 @@ Result<RemoveReply> FileLeaseTable::Execute(Operation& operation, const RemoveRe
 }
 
 // A kernel checks the owner for fchmod and futimens without a request. The leader does not know which clients
-// have the file open for reading, so it tells all.
+// have the file open for reading, so it tells all. A mount that writes the file must also learn of a set-id
+// bit, because it lets another user write without a leader if there is none.
 Result<FileAttributes> FileLeaseTable::Execute(Operation& operation, const SetAttributesRequest& request) {
   Result<FileAttributes> reply = fairfs::Execute(operation, request);
-  if (!reply || !request.uid || operation.credentials().uid != 0) return reply;
+  if (!reply) return reply;
+  const bool may_change_owner = request.uid && operation.credentials().uid == 0;
+  const bool sets_set_id_bit =
+      request.mode && reply->type == FileType::kRegular && (reply->mode & (S_ISUID | S_ISGID)) != 0;
+  if (!may_change_owner && !sets_set_id_bit) return reply;
   const FileId id{reply->inode};
   const ClientId client = operation.context.id.client;
   const Result<Inode> inode = LoadInode(operation.transaction, id);
-  if (!inode || operation.transaction.IsAborted() || inode->handle_count <= writers_.CountHandles(id, client))
+  if (!inode || operation.transaction.IsAborted() ||
+      (may_change_owner ? inode->handle_count : inode->writer_count) <= writers_.CountHandles(id, client))
     return reply;
   for (LeaseHolder* holder : holders_.ListCachingHolders()) {
     // Only a holder of the cluster key, or the new owner, may learn of this file.
