@@ -47,10 +47,15 @@ def start_python(source, *arguments, **options):
     )
 
 
-def start_orphan_python(source: str, *arguments: object, **options: Any) -> "subprocess.Popen[str]":
+def start_orphan_python(
+    source: str, *arguments: object, prints_exit_status: bool = False, **options: Any
+) -> "subprocess.Popen[str]":
     """As start_python, but `source` runs in a process that does not descend from this one and so does not
-    depend on its locks. The exit status is not that of `source`."""
+    depend on its locks. The exit status is not that of `source`; with `prints_exit_status`, the last line of
+    the output is."""
     prefix = "parent_id = os.getpid()\nif os.fork(): os._exit(0)\nwhile os.getppid() == parent_id: pass\n"
+    if prints_exit_status:
+        prefix += "if os.fork(): print(os.waitstatus_to_exitcode(os.wait()[1]), flush=True); os._exit(0)\n"
     process: subprocess.Popen[str] = start_python(prefix + textwrap.dedent(source), *arguments, **options)
     return process
 

@@ -774,9 +774,7 @@ def test_read_into_mapping_ignores_lost_lock_of_other_process(cluster: Cluster, 
         mapping = mmap.mmap(os.open(sys.argv[1] + "/f", os.O_RDWR), 0)
         mapping[0] = 1
         mapping.flush()
-        assert open(sys.argv[1] + "/input", "rb", 0).readinto(mapping) == 8192
-        mapping.close()
-        print("read")"""
+        assert open(sys.argv[1] + "/input", "rb", 0).readinto(mapping) == 8192"""
     (mounts[1] / "input").write_bytes(b"n" * 8192)
     (mounts[1] / "f").write_bytes(b"o" * 8192)
     with mount_cluster(cluster, cluster.directory / "expired") as root:
@@ -788,8 +786,8 @@ def test_read_into_mapping_ignores_lost_lock_of_other_process(cluster: Cluster, 
                 fcntl.lockf(successor, fcntl.LOCK_EX)  # Waits until the first session has expired.
             with pytest.raises(OSError):
                 locker.write(b"x")
-            reader = start_orphan_python(source, directory, stdout=subprocess.PIPE)
-            assert reader.communicate(timeout=60)[0] == "read\n"
+            reader = start_orphan_python(source, directory, prints_exit_status=True, stdout=subprocess.PIPE)
+            assert reader.communicate(timeout=60)[0] == "0\n"
             fcntl.lockf(locker, fcntl.LOCK_UN)
     assert (mounts[1] / "f").read_bytes() == b"n" * 8192
 

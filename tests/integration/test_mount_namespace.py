@@ -209,14 +209,15 @@ def test_getcwd_follows_rename_in_background(mounts: list[Path]) -> None:
     assert any(follows_rename(str(index)) for index in range(10))
 
 
-@pytest.mark.xfail(strict=False, reason="WRONG24: getcwd sends no request to the mount")
+@pytest.mark.xfail(raises=KnownBugError, strict=True, reason="WRONG24: getcwd sends no request to the mount")
 def test_getcwd_follows_rename_without_other_call(mounts: list[Path]) -> None:
-    (mounts[0] / "old").mkdir()
-    source = """
-        os.chdir(sys.argv[2] + "/old")
-        os.rename(sys.argv[1] + "/old", sys.argv[1] + "/new")
-        assert os.getcwd() == sys.argv[2] + "/new" """
-    assert start_python(source, *mounts).wait() == 0
+    """The mount's background lookup can precede one getcwd, but hardly all 50."""
+    for index in range(50):
+        (mounts[0] / f"old{index}").mkdir()
+        with contextlib.chdir(mounts[1] / f"old{index}"):
+            (mounts[0] / f"old{index}").rename(mounts[0] / f"new{index}")
+            path = os.getcwd()
+        check_result(path, f"{mounts[1]}/new{index}", is_known_bug=path == f"{mounts[1]}/old{index}")
 
 
 @pytest.mark.xfail(strict=True, reason="WRONG28: no handle keeps a regular file that is only bind-mounted")

@@ -308,10 +308,9 @@ def test_lost_lock_keeps_stores_of_another_process(descriptors_after_lock_loss):
         import mmap
         with open(sys.argv[1], "r+b", 0) as file, mmap.mmap(file.fileno(), 3) as mapping, mmap.mmap(0, 3):
             mapping[:1] = b"N"
-            mapping.flush()
-        print("stored")"""
-    writer = start_orphan_python(source, get_path(locked), stdin=locked, stdout=PIPE)
-    assert writer.communicate(timeout=120)[0] == "stored\n"
+            mapping.flush()"""
+    writer = start_orphan_python(source, get_path(locked), prints_exit_status=True, stdin=locked, stdout=PIPE)
+    assert writer.communicate(timeout=120)[0] == "0\n"
     assert read_in_other_process(locked) == b"New"
 
 
