@@ -46,3 +46,5 @@
   By the source, a read pins its pages in turn, and the fault of a later one can wait for the very drop that the delay holds up. /proc also shows no transfer of io_uring or AIO. The patch was not kept.
 - **Options not built.** Without `FOPEN_DIRECT_IO`, `read` would come from pages, which can be stale after a pause. A notice with the written range, or a
   comparison of each page with the servers' data, would spare the pages that the other client has not changed, but not the other cases.
+- **Mounts with separate device nodes**, found by a model tester and open. The mounts tell each other of their mappers by locks of `/dev/fuse`, which belong to that node's inode and use process ids. With a node of its own, as in a container,
+  a mount sees none: `mount/read_into_mapping_is_lost_with_private_device_node` lost 9 of 863 reads. Reading the reader's /proc/PID/maps would cost that for every read, and was not tried.
