@@ -50,8 +50,7 @@ void SendStatRequest(ClientContext& context, StatRequest request, const Deadline
   context.metadata.Call(std::move(request), deadline, std::move(resolve_size));
 }
 
-// A path does not tell which file it names, so a truncation by path waits for the writes of all files from
-// `first` on. Otherwise a buffered write could take effect after a later truncation.
+// Covers the files from `first` on.
 void WaitForAllBufferedWrites(ClientContext& context, FileId first, const Deadline& deadline,
                               Callback<void> done) {
   const auto entry = std::find_if(context.open_files.lower_bound(first), context.open_files.end(),
@@ -65,18 +64,39 @@ void WaitForAllBufferedWrites(ClientContext& context, FileId first, const Deadli
                         });
 }
 
-void WaitBeforeTruncation(ClientContext& context, const PathReference& path, const Deadline& deadline,
-                          Callback<void> done) {
-  if (!path.path.empty()) return WaitForAllBufferedWrites(context, FileId{}, deadline, std::move(done));
-  const auto file = context.open_files.find(path.base);
-  file == context.open_files.end() ? done({})
-                                   : WaitForBufferedWrites(file->second, deadline, std::move(done));
-}
-
 bool HasBufferedWrites(const ClientContext& context) {
   return context.has_buffered_writes && std::ranges::any_of(context.open_files, [](const auto& file) {
            return !file.second->write_behind.IsEmpty();
          });
+}
+
+// Calls `truncate` once the file at the path of `lookup` has no buffered writes, which could otherwise take
+// effect after the truncation. A rename may give the path to another file, so `truncate` gets the
+// `expected_file` for its request, and this starts again after a mismatch.
+template <typename T, typename Truncate>
+void TruncateAfterBufferedWrites(ClientContext& context, const StatRequest& lookup, const Deadline& deadline,
+                                 Truncate truncate, Callback<T> done) {
+  const auto wait_and_truncate = [=, &context](FileId id, Callback<T> finish) {
+    const auto file = context.open_files.find(id);
+    if (file == context.open_files.end()) return truncate(id, std::move(finish));
+    WaitForBufferedWrites(file->second, deadline,
+                          [truncate, id, finish = std::move(finish)](const Result<void>& flushed) mutable {
+                            flushed ? truncate(id, std::move(finish)) : finish(ForwardError(flushed));
+                          });
+  };
+  if (lookup.path.path.empty()) return wait_and_truncate(lookup.path.base, std::move(done));
+  if (!HasBufferedWrites(context)) return truncate(std::nullopt, std::move(done));
+  context.metadata.Call(
+      lookup, deadline,
+      [=, &context, done = std::move(done)](const Result<FileAttributes>& attributes) mutable {
+        if (!attributes && attributes.error().code != ErrorCode::kNotFound)
+          return done(ForwardError(attributes));
+        wait_and_truncate(FileId{attributes ? attributes->inode : 0}, [=, &context, done = std::move(done)](
+                                                                          Result<T> result) mutable {
+          if (result || result.error().code != ErrorCode::kAlreadyExists) return done(std::move(result));
+          TruncateAfterBufferedWrites<T>(context, lookup, deadline, truncate, std::move(done));
+        });
+      });
 }
 
 void SendOpenRequest(ClientContext& context, const OpenRequest& request, uint64_t write_behind_bytes,
@@ -285,11 +305,14 @@ void ClientCore::Open(OpenRequest request, uint64_t write_behind_bytes, const Ca
     return SendOpenRequest(context, request, write_behind_bytes, deadline, std::move(done));
   auto truncate = [&context, request, write_behind_bytes,
                    deadline](Callback<std::shared_ptr<FileHandle>> opened) {
-    WaitBeforeTruncation(context, request.path, deadline,
-                         [=, &context, opened = std::move(opened)](Result<void> flushed) mutable {
-                           if (!flushed) return opened(ForwardError(flushed));
-                           SendOpenRequest(context, request, write_behind_bytes, deadline, std::move(opened));
-                         });
+    const auto open = [=, &context](std::optional<FileId> file,
+                                    Callback<std::shared_ptr<FileHandle>> finish) {
+      OpenRequest checked = request;
+      checked.expected_file = file;
+      SendOpenRequest(context, checked, write_behind_bytes, deadline, std::move(finish));
+    };
+    TruncateAfterBufferedWrites(context, {request.context, request.path, request.follow_symlink}, deadline,
+                                open, std::move(opened));
   };
   if (!request.create || !HasBufferedWrites(context)) return truncate(std::move(done));
   // A new file has no buffered writes to wait for.
@@ -316,11 +339,14 @@ void ClientCore::Truncate(TruncateRequest request, const CallOptions& options,
                           Callback<FileAttributes> done) {
   ClientContext& context = *context_;
   const Deadline deadline = context.metadata.MakeDeadline(options);
-  WaitBeforeTruncation(context, request.path, deadline,
-                       [&context, request, deadline, done = std::move(done)](Result<void> flushed) mutable {
-                         if (!flushed) return done(ForwardError(flushed));
-                         SendTruncation(context, std::move(request), deadline, std::move(done));
-                       });
+  const auto truncate = [&context, request, deadline](std::optional<FileId> file,
+                                                      Callback<FileAttributes> finish) {
+    TruncateRequest checked = request;
+    checked.expected_file = file;
+    SendTruncation(context, std::move(checked), deadline, std::move(finish));
+  };
+  TruncateAfterBufferedWrites(context, {request.context, request.path, /*follow_symlink=*/true}, deadline,
+                              truncate, std::move(done));
 }
 
 void ClientCore::GetFileSystemId(const CallOptions& options, Callback<uint64_t> done) {

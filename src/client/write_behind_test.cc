@@ -41,6 +41,75 @@ TEST_F(WriteBehindTest, OtherHandlesAndPathsOfTheClientSeeBufferedWrites) {
   EXPECT_EQ(GetSize(second), 0);
 }
 
+TEST_F(WriteBehindTest, TruncationByPathDoesNotWaitForOtherFiles) {
+  const auto log = Open(first, "log");
+  ASSERT_OK(Write(*log, 0, "abc"));
+  const auto file = Open(first, "file", kMiB);
+  RefuseCalls(first, WriteRequest::kType, ErrorCode::kUnavailable);
+  ASSERT_OK(Write(*file, 0, "a"));
+  ASSERT_OK(Wait<FileAttributes>([&](auto done) {
+    first.core.Truncate({.path = {.path = "log"}, .size = 1}, {.timeout = 3s}, std::move(done));
+  }));
+  EXPECT_EQ(Read(*log, 0, 10), "a");
+  const auto truncated = Wait<std::shared_ptr<FileHandle>>([&](auto done) {
+    first.core.Open({.path = {.path = "log"}, .is_writable = true, .create = true, .truncate = true},
+                    /*write_behind_bytes=*/0, {.timeout = 3s}, std::move(done));
+  });
+  ASSERT_OK(truncated);
+  EXPECT_EQ(Read(**truncated, 0, 10), "");
+  EXPECT_TRUE(file->HasBufferedWrites());
+}
+
+TEST_F(WriteBehindTest, TruncatingOpenOfADanglingSymlinkDoesNotWaitForOtherFiles) {
+  ASSERT_OK(Call(
+      first, MakeNodeRequest{.path = {.path = "link"}, .type = FileType::kSymlink, .symlink_target = "log"}));
+  const auto file = Open(first, "file", kMiB);
+  RefuseCalls(first, WriteRequest::kType, ErrorCode::kUnavailable);
+  ASSERT_OK(Write(*file, 0, "a"));
+  EXPECT_OK(Wait<std::shared_ptr<FileHandle>>([&](auto done) {
+    first.core.Open({.path = {.path = "link"}, .is_writable = true, .create = true, .truncate = true},
+                    /*write_behind_bytes=*/0, {.timeout = 3s}, std::move(done));
+  }));
+  EXPECT_TRUE(file->HasBufferedWrites());
+}
+
+// While the open waits for the file at its path, a rename gives that path to another file with buffered
+// writes.
+TEST_F(WriteBehindTest, TruncatingOpenFollowsARenameDuringItsWait) {
+  const auto log = Open(first, "log", kMiB);
+  const auto file = Open(first, "file", kMiB);
+  RefuseCalls(first, WriteRequest::kType, ErrorCode::kUnavailable);
+  ASSERT_OK(Write(*log, 0, "old"));
+  ASSERT_OK(Write(*file, 0, "new"));
+  std::optional<Result<std::shared_ptr<FileHandle>>> opened;
+  first.core.Open({.path = {.path = "log"}, .is_writable = true, .create = true, .truncate = true},
+                  /*write_behind_bytes=*/0, {},
+                  [&](Result<std::shared_ptr<FileHandle>> result) { opened = std::move(result); });
+  executor.RunFor(1s);
+  ASSERT_OK(Call(second, RenameRequest{{}, {.path = "log"}, {.path = "log.1"}}));
+  ASSERT_OK(Call(second, RenameRequest{{}, {.path = "file"}, {.path = "log"}}));
+
+  const FileId delayed_file{Call(second, StatRequest{.path = {.path = "log"}}).value().inode};
+  first.transport.interceptor = [&](const Address&, const Message& request, Callback<Message>& done) {
+    if (request.type != WriteRequest::kType ||
+        DecodeMessage<WriteRequest>(request.body).value().target.object.file != delayed_file)
+      return false;
+    executor.Post(
+        [done = std::move(done)]() mutable { done(MakeError(ErrorCode::kUnavailable, "injected")); });
+    return true;
+  };
+  executor.RunFor(10s);
+  EXPECT_FALSE(log->HasBufferedWrites());
+  EXPECT_FALSE(opened.has_value());
+
+  first.transport.interceptor = nullptr;
+  executor.RunFor(10s);
+  ASSERT_TRUE(opened.has_value());
+  ASSERT_OK(*opened);
+  EXPECT_EQ(Read(*log, 0, 10), "old");
+  EXPECT_EQ(Read(*file, 0, 10), "");
+}
+
 TEST_F(WriteBehindTest, ReadWaitsOnlyForBufferedWritesThatChangeItsResult) {
   const auto file = Open(first, "file", kMiB);
   ASSERT_OK(Write(*file, 0, "abcd"));

@@ -86,6 +86,13 @@ Result<void> CheckRegular(const Inode& inode, std::string_view path) {
   return MakeError(ErrorCode::kInvalidArgument, "'{}' is not a regular file", path);
 }
 
+Result<void> CheckExpectedFile(const Inode& inode, std::optional<FileId> expected_file,
+                               std::string_view path) {
+  if (!expected_file || inode.GetId() == *expected_file) return {};
+  return MakeError(ErrorCode::kAlreadyExists, "'{}' is file {}, and not {}", path, inode.GetId(),
+                   *expected_file);
+}
+
 Result<void> CheckWritable(const HandleRecord& handle, HandleId id) {
   if (handle.is_writable) return {};
   return MakeError(ErrorCode::kPermissionDenied, "handle {} is not open for writing", id);
@@ -262,6 +269,7 @@ Result<Inode> OpenExistingFile(Operation& operation, Inode&& inode, const OpenRe
     return MakeError(ErrorCode::kSymlinkLoop, "'{}' is a symlink", request.path.path);
   }
   FAIRFS_RETURN_IF_ERROR(CheckRegular(inode, request.path.path));
+  FAIRFS_RETURN_IF_ERROR(CheckExpectedFile(inode, request.expected_file, request.path.path));
   // Only a trusted mount keeps the user from reading the bytes of a file that the user may just execute.
   const uint32_t execute_mask = operation.peer.IsTrusted() ? X_OK : X_OK | R_OK;
   const uint32_t read_mask = request.is_for_execution ? execute_mask : R_OK;
@@ -457,6 +465,7 @@ Result<TruncateReply> Execute(Operation& operation, const TruncateRequest& reque
                                             : ResolveInode(operation, request.path, /*follow_symlink=*/true);
   if (!inode) return ForwardError(inode);
   FAIRFS_RETURN_IF_ERROR(CheckRegular(*inode, request.path.path));
+  FAIRFS_RETURN_IF_ERROR(CheckExpectedFile(*inode, request.expected_file, request.path.path));
   if (!has_writable_handle) FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), *inode, W_OK));
   if (request.checks_execution) FAIRFS_RETURN_IF_ERROR(CheckCannotBeExecuting(*inode));
   if (request.size > GetMaxSize(*inode)) {

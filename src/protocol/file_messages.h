@@ -112,6 +112,8 @@ struct OpenRequest {
   // false once an earlier attempt may still be executed, which could leave a logged handle that nobody
   // closes.
   bool accepts_unlogged_handle = false;
+  // If set, any other file at `path` gives kAlreadyExists. No file has the id 0.
+  std::optional<FileId> expected_file;
 };
 
 struct SetBufferingReply {
@@ -206,7 +208,8 @@ struct TruncateRequest {
   bool grow_only = false;
   // Includes the writes that the leader has no report of. Up to here no quota applies.
   std::optional<uint64_t> known_size;
-  bool checks_execution = false;  // As in OpenRequest.
+  bool checks_execution = false;        // As in OpenRequest.
+  std::optional<FileId> expected_file;  // As in OpenRequest.
 
   bool MayNeedKnownSize(const Error& error) const {
     return error.code == ErrorCode::kQuotaExceeded && !grow_only && !known_size;
