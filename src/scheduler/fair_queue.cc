@@ -108,8 +108,10 @@ void FairQueue::RecordArrival(const RequestTag& tag, bool is_write, uint64_t byt
   RecordRequestSize(flow, is_write, bytes);
   flow.reserved_cost = std::max(0.0, flow.reserved_cost - flow.request_cost);
   if (!flow.head() && !TagQueue::IsAtLimit(flow, now)) flow.exempt_bytes = flow.request_bytes;
-  // The disk may serve the job's queued requests first. Admission has bounded them.
-  if (IsUrgentWrite(tag, is_write, bytes) && flow.share().limit_bytes_per_s > 0)
+  // The disk may serve the job's queued requests first. Admission has bounded them, unless the job is
+  // throttled.
+  if (IsUrgentWrite(tag, is_write, bytes) && flow.share().limit_bytes_per_s > 0 &&
+      !flow.gathering.is_throttled)
     flow.exempt_bytes = flow.in_flight.queued_bytes + flow.request_bytes;
   const Duration client_wait = std::clamp<Duration>(
       tag.client_wait, 0s, flow.share().limit_bytes_per_s > 0 ? kMaxLimitedClientAge : kMaxClientAge);
