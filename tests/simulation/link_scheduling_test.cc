@@ -143,7 +143,7 @@ TEST_F(LinkSchedulingTest, ReadersShareFullLinksByWeight) {
 
 // The writer's lowest rate is SHARE741, expected to fail.
 TEST(LinkSeedsTest, KnownIssueLightWriterBesideAReaderMissesItsShareInSomeRuns) {
-  double mean_reader_rate = 0, mean_writer_rate = 0, min_writer_rate = kClusterBytesPerSecond;
+  double mean_writer_rate = 0, min_writer_rate = kClusterBytesPerSecond;
   for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     LinkScenario scenario(seed);
     const LinkJob& writer = scenario.AddJob({.name = "writer", .is_writer = true, .rank_count = 96});
@@ -151,11 +151,11 @@ TEST(LinkSeedsTest, KnownIssueLightWriterBesideAReaderMissesItsShareInSomeRuns) 
     scenario.StartJobs();
     scenario.Measure(2s);
     scenario.Measure(5s);
-    mean_reader_rate += scenario.GetRate(reader) / kSeedCount;
+    EXPECT_GT(scenario.GetRate(reader), 0.8 * 0.8 * kClusterBytesPerSecond) << seed;
     mean_writer_rate += scenario.GetRate(writer) / kSeedCount;
     min_writer_rate = std::min(min_writer_rate, scenario.GetRate(writer));
   }
-  EXPECT_GT(mean_reader_rate, 0.8 * 0.8 * kClusterBytesPerSecond);
+  EXPECT_GT(min_writer_rate, 0.5 * 0.2 * kClusterBytesPerSecond);
   EXPECT_GT(mean_writer_rate, 0.7 * 0.2 * kClusterBytesPerSecond);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(min_writer_rate, 0.8 * 0.2 * kClusterBytesPerSecond), "min_writer_rate");
 }
