@@ -30,3 +30,6 @@ unknown flags comes first, since those still extend the file, or if a `pwrite` o
 | Truncate to the start of the range | Changes bytes that were read, and deletes an acknowledged `pwrite` in the range | By the code; not run |
 
 So the rest of the record must be with a server before its head is stored, either staged on the disks or sent to the leader, and someone else must complete it. That doubles the traffic of each large append. It has not been attempted.
+
+**What a model tester then found.** The leader takes any size inside a reservation that is a multiple of 64 KiB for that append's own data. So zeros also stay if another write ends there (`displaced_reservation_leaves_zeros`).
+No fix was tried. The leader would have to ask the disk who wrote the head.

@@ -18,6 +18,7 @@ and precedes every later backup. An exact size counts as a truncation too, which
 That needs a direct connection to its synced members, and was not measured at scale.
 
 **Limits.** Release 0.4.0 kept no history, so its truncations are covered only by an exact size. A group keeps 8 truncations of rising size for each file. It first drops those that share an epoch with an earlier one, which only an old disk image can have missed.
+At first it then dropped the oldest, and a model tester brought back truncated data with nine extensions in nine epochs (`history_forgets_first_truncation`). Entries of different epochs now stay until the file has 16,384, and the first always does.
 
 **Changed in review.** The first version sent the holes through the write pipeline. A backfill could then discard one as uncommitted, and an epoch change could leave one on a single member, because both go by versions.
 Now the leader sends them to each synced member, and no backfill starts before the replay has ended. That delays the second copy by the replay.

@@ -7,6 +7,9 @@
 namespace fairfs {
 namespace {
 
+// From this many entries of a file on, its groups keep only kMaxTruncationsPerGroup epochs.
+constexpr size_t kMaxHistoryLength = 16384;
+
 constexpr size_t kMaxTruncationsPerGroup = 8;
 
 std::vector<PastTruncation> LoadHistory(Transaction& transaction, const Inode& inode) {
@@ -16,14 +19,19 @@ std::vector<PastTruncation> LoadHistory(Transaction& transaction, const Inode& i
 }
 
 // The `entries` of one group rise in size and in version.
-void AppendTruncation(std::vector<PastTruncation>& entries, const PastTruncation& truncation) {
+void AppendTruncation(std::vector<PastTruncation>& entries, const PastTruncation& truncation,
+                      bool is_history_full) {
   std::erase_if(entries, [&](const PastTruncation& entry) { return entry.size >= truncation.size; });
   entries.push_back(truncation);
   if (entries.size() <= kMaxTruncationsPerGroup) return;
   // A former member has missed whole epochs, so only an old disk image needs an epoch's second entry.
   const auto first_in_epoch = std::ranges::adjacent_find(
       entries, {}, [](const PastTruncation& entry) { return entry.version.epoch; });
-  entries.erase(first_in_epoch == entries.end() ? entries.begin() : first_in_epoch + 1);
+  if (first_in_epoch != entries.end()) {
+    entries.erase(first_in_epoch + 1);
+  } else if (is_history_full) {
+    entries.erase(entries.begin() + 1);  // The first one has removed the most.
+  }
 }
 
 // A hole with this version or a lower one hides no base; see MayPrecedeBase.
@@ -39,10 +47,11 @@ void RecordPastTruncations(Transaction& transaction, Inode& inode, uint64_t size
                            const GroupVersions& versions) {
   if (versions.empty()) return;
   std::map<GroupId, std::vector<PastTruncation>> entries_by_group;
-  for (const PastTruncation& entry : LoadHistory(transaction, inode))
-    entries_by_group[entry.group].push_back(entry);
+  const std::vector<PastTruncation> old_history = LoadHistory(transaction, inode);
+  for (const PastTruncation& entry : old_history) entries_by_group[entry.group].push_back(entry);
   for (const auto& [group, version] : versions)
-    AppendTruncation(entries_by_group[group], {group, size, version});
+    AppendTruncation(entries_by_group[group], {group, size, version},
+                     old_history.size() >= kMaxHistoryLength);
   std::vector<PastTruncation> history;
   for (const auto& [group, entries] : entries_by_group)
     std::ranges::copy(entries, std::back_inserter(history));
