@@ -11,9 +11,11 @@ namespace fairfs {
 Result<std::vector<BaseData>> ParseLiveBytes(ByteRange range, const WithPayload<ReadLiveBytesReply>& reply);
 
 // Sends `request` to one server, which depends on `failure_count`, and repeats it while the reply is
-// incomplete and `is_needed` returns true. Fails with kUnavailable if another call may succeed, perhaps with
-// a newer layout. `done` runs in a later task.
-void ReadLiveBytes(ClientContext& context, const ReadLiveBytesRequest& request, uint32_t failure_count,
-                   absl::AnyInvocable<bool()> is_needed, Callback<std::vector<BaseData>> done);
+// incomplete and `is_needed` returns true. Tries another server if that one is down or silent, and meanwhile
+// polls `group` for the map. Fails with kUnavailable if another call may succeed, perhaps with a newer
+// layout. `done` runs in a later task.
+void ReadLiveBytes(ClientContext& context, const ReadLiveBytesRequest& request, GroupId group,
+                   uint32_t failure_count, absl::AnyInvocable<bool()> is_needed,
+                   Callback<std::vector<BaseData>> done);
 
 }  // namespace fairfs

@@ -119,7 +119,8 @@ class UnitRead : public std::enable_shared_from_this<UnitRead> {
          .segment = request_.target.object.segment,
          .base = base_->base().id,
          .range = {range_.begin, std::min(range_.end, base_->base().end)}},
-        failure_count_, [this] { return done_ && !request_.deadline.HasPassed(context_.executor.GetTime()); },
+        request_.target.object.group, failure_count_,
+        [this] { return done_ && !request_.deadline.HasPassed(context_.executor.GetTime()); },
         std::move(done));
   }
 

@@ -161,6 +161,26 @@ TEST_F(DeadBytesTest, NewReaderSurvivesTheLossOfAnyTwoServers) {
   }
 }
 
+TEST_F(DeadBytesTest, NewReaderLeavesASilentOrIsolatedServer) {
+  for (const bool is_isolated : {false, true}) {
+    SCOPED_TRACE(is_isolated ? "only the reader reaches the server" : "only the reader misses the server");
+    StartWithMigratedFile();
+    Overwrite(/*offset=*/0, /*length=*/1);
+    const File reader = OpenAs(kReaderUid);
+    cluster_->network().AddDeliveryFilter(
+        [is_isolated, server = std::string()](const Envelope& envelope, Delivery& delivery) mutable {
+          if (server.empty() && envelope.type == ReadLiveBytesRequest::kType) server = envelope.destination;
+          if (server.empty() || (envelope.source != server && envelope.destination != server)) return;
+          const bool is_reader_link =
+              envelope.source.starts_with("ordinary") || envelope.destination.starts_with("ordinary");
+          delivery.is_dropped |= is_reader_link != is_isolated;
+        });
+    const Result<std::string> contents = Read(reader, 0, 4 * kKiB, /*timeout=*/2900ms);
+    ASSERT_OK(contents);
+    EXPECT_TRUE(*contents == contents_.substr(0, 4 * kKiB));
+  }
+}
+
 TEST_F(DeadBytesTest, NewReaderFinishesBesideAContinuousWriter) {
   StartWithMigratedFile();
   const File writer = Open(users_.front());
