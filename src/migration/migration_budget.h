@@ -48,6 +48,7 @@ class MigrationPacer {
   void Acquire(uint64_t byte_count, Callback<TimePoint> done);
   // `start_time` is the result of Acquire.
   void Release(uint64_t byte_count, TimePoint start_time);
+  void DiscardWaiters() { waiters_.clear(); }
 
  private:
   TimePoint ComputeDueTime() const;

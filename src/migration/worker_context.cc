@@ -17,6 +17,11 @@ WorkerContext::WorkerContext(Executor& executor, Transport& transport, Migration
   client_.map_cache.SelectWholeMap();
 }
 
+// A migration that waits in a pacer holds that pacer's JobResources.
+WorkerContext::~WorkerContext() {
+  for (const auto& [job, resources] : jobs_) resources->pacer.DiscardWaiters();
+}
+
 std::shared_ptr<JobResources> WorkerContext::GetJobResources(JobId job) {
   std::shared_ptr<JobResources>& resources = jobs_[job];
   if (!resources) resources = std::make_shared<JobResources>(executor());

@@ -22,6 +22,7 @@ struct JobResources {
 class WorkerContext {
  public:
   WorkerContext(Executor& executor, Transport& transport, MigrationOptions options);
+  ~WorkerContext();
 
   Executor& executor() { return client_.executor; }
   const MigrationOptions& options() const { return options_; }
