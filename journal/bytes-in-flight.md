@@ -78,3 +78,9 @@ The figures of these workloads for [commit 2fd9c0a7](lab-workloads.md) precede t
   Its mean wait must now be under 1.3 s as well. A condition on its recent rate was too noisy, and left the reader at up to 2.3 s.
 - We blamed the limited reader's waits on disks that convert the counters with their own late round times. Exact amounts changed nothing: a mean of 1.98 s against 1.97 s.
 - A steeper lead for old requests made that reader oscillate, with waits of up to 3.2 s at 96% of its limit.
+
+## A test that depended on its seeds
+
+`DeepQueueTakesNoOverdraftWhenJobsStart` allowed each of four runs 25% in each window of 3 s. After unrelated changes, one had 25.2%. Of 64 seeds, 7 failed before those changes, 9 after them, and 7 with all overdrafts disabled.
+So the excess is no overdraft: the light job gets 1.19 to 1.20 times its share from 1 to 4 s, and repays it in the next window. Its cause was not traced, and no promise covers so short a window.
+The test now runs 16 seeds. In the first two windows, the mean has the old bound and each run 50%. In the later ones, each run has the old bound and the mean 10%.

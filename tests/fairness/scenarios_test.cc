@@ -207,15 +207,22 @@ TEST(FairnessTest, DeepQueueTakesNoOverdraftWhenJobsStart) {
     job.request_size = job.stripe_unit = 128 * kKiB;
     job.input_size = 16 * kMiB;
   }
-  for (scenario.seed = 1; scenario.seed <= 4; ++scenario.seed) {
+  // Even without any overdraft, one run in nine is over 0.25 off in its first seconds.
+  constexpr uint64_t kSeedCount = 16;
+  std::map<Duration, double> mean_ratios;  // By the window's beginning.
+  for (scenario.seed = 1; scenario.seed <= kSeedCount; ++scenario.seed) {
     Simulation simulation(scenario);
     simulation.RunFor(8s);
     for (Duration begin = 1s; begin <= 5s; begin += 1s) {
       const auto get_rate = [&](size_t job) { return simulation.GetRate(job, begin, begin + 3s); };
-      EXPECT_NEAR(7 * get_rate(0) / (get_rate(0) + get_rate(1) + get_rate(2)), 1, 0.25)
+      const double ratio = 7 * get_rate(0) / (get_rate(0) + get_rate(1) + get_rate(2));
+      mean_ratios[begin] += ratio / kSeedCount;
+      EXPECT_NEAR(ratio, 1, begin < 3s ? 0.5 : 0.25)
           << "seed " << scenario.seed << " from " << ConvertToSeconds(begin) << " s";
     }
   }
+  for (const auto& [begin, ratio] : mean_ratios)
+    EXPECT_NEAR(ratio, 1, begin < 3s ? 0.25 : 0.1) << "from " << ConvertToSeconds(begin) << " s";
 }
 
 TEST(FairnessTest, SmallReadsWaitForOneSlice) {
