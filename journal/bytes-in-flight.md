@@ -83,4 +83,5 @@ The figures of these workloads for [commit 2fd9c0a7](lab-workloads.md) precede t
 
 `DeepQueueTakesNoOverdraftWhenJobsStart` allowed each of four runs 25% in each window of 3 s. After unrelated changes, one had 25.2%. Of 64 seeds, 7 failed before those changes, 9 after them, and 7 with all overdrafts disabled.
 So the excess is no overdraft: the light job gets 1.19 to 1.20 times its share from 1 to 4 s, and repays it in the next window. Its cause was not traced, and no promise covers so short a window.
-The test now runs 16 seeds. In the first two windows, the mean has the old bound and each run 50%. In the later ones, each run has the old bound and the mean 10%.
+The test now runs 16 seeds. Their mean may be off by 25% in the first window, 12% in the second and 5% later, and each run by 45%, 30% and 15%.
+A model tester chose these bounds by mutation: looser ones missed the removal of `has_most_requests`.

@@ -24,5 +24,5 @@
 ## Two tests that depended on their seed
 
 The test of a light writer beside a reader passed with seed 1 by chance. Over 32 seeds, the writer's mean was 5.16 MiB/s before these changes and 5.23 afterwards, against a bound of 5.12; 15 and 18 seeds missed it.
-So that bound never held, and is now part of SHARE741: an expected failure on the worst of eight seeds. The reader must reach its bound in every run. The writer needs 70% of its share on average in place of 80%, and half in every run; a model tester's review asked for the bounds on each run.
+So that bound never held, and is now part of SHARE741: an expected failure on the worst of eight seeds. The reader must reach its bound in every run. The writer needs 75% of its share on average in place of 80%, and 60% in every run; a model tester's review asked for the bounds on each run.
 The expected failure of SHARE706 showed in only one or two of six seeds. Its bounds now apply to the worst of eight.

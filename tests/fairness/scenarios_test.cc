@@ -217,12 +217,19 @@ TEST(FairnessTest, DeepQueueTakesNoOverdraftWhenJobsStart) {
       const auto get_rate = [&](size_t job) { return simulation.GetRate(job, begin, begin + 3s); };
       const double ratio = 7 * get_rate(0) / (get_rate(0) + get_rate(1) + get_rate(2));
       mean_ratios[begin] += ratio / kSeedCount;
-      EXPECT_NEAR(ratio, 1, begin < 3s ? 0.5 : 0.25)
+      EXPECT_NEAR(ratio, 1,
+                  begin == 1s   ? 0.45
+                  : begin == 2s ? 0.3
+                                : 0.15)
           << "seed " << scenario.seed << " from " << ConvertToSeconds(begin) << " s";
     }
   }
   for (const auto& [begin, ratio] : mean_ratios)
-    EXPECT_NEAR(ratio, 1, begin < 3s ? 0.25 : 0.1) << "from " << ConvertToSeconds(begin) << " s";
+    EXPECT_NEAR(ratio, 1,
+                begin == 1s   ? 0.25
+                : begin == 2s ? 0.12
+                              : 0.05)
+        << "from " << ConvertToSeconds(begin) << " s";
 }
 
 TEST(FairnessTest, SmallReadsWaitForOneSlice) {

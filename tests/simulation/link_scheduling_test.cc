@@ -155,8 +155,8 @@ TEST(LinkSeedsTest, KnownIssueLightWriterBesideAReaderMissesItsShareInSomeRuns) 
     mean_writer_rate += scenario.GetRate(writer) / kSeedCount;
     min_writer_rate = std::min(min_writer_rate, scenario.GetRate(writer));
   }
-  EXPECT_GT(min_writer_rate, 0.5 * 0.2 * kClusterBytesPerSecond);
-  EXPECT_GT(mean_writer_rate, 0.7 * 0.2 * kClusterBytesPerSecond);
+  EXPECT_GT(min_writer_rate, 0.6 * 0.2 * kClusterBytesPerSecond);
+  EXPECT_GT(mean_writer_rate, 0.75 * 0.2 * kClusterBytesPerSecond);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(min_writer_rate, 0.8 * 0.2 * kClusterBytesPerSecond), "min_writer_rate");
 }
 
@@ -232,7 +232,7 @@ TEST_F(LinkSchedulingTest, SlowClientDivertsNoReadsOfOthers) {
 
 // The checkpoint's lowest rate is SHARE706, expected to fail.
 TEST(LinkSeedsTest, KnownIssueCheckpointBesidePromptSmallReadsIdlesSlowLinks) {
-  double min_rate = kClusterBytesPerSecond;
+  double mean_rate = 0, min_rate = kClusterBytesPerSecond;
   for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     LinkScenario scenario(seed);
     const LinkJob& checkpoint = scenario.AddJob({.name = "checkpoint", .is_writer = true, .rank_count = 256});
@@ -241,9 +241,11 @@ TEST(LinkSeedsTest, KnownIssueCheckpointBesidePromptSmallReadsIdlesSlowLinks) {
     scenario.StartJobs();
     scenario.Measure(2s);
     scenario.Measure(5s);
+    mean_rate += scenario.GetRate(checkpoint) / kSeedCount;
     min_rate = std::min(min_rate, scenario.GetRate(checkpoint));
     EXPECT_LT(reader.max_latency, 250ms) << seed;  // The checkpoint has 1 s in flight.
   }
+  EXPECT_GT(mean_rate, 0.8 * kClusterBytesPerSecond / 2);
   EXPECT_GT(min_rate, 0.6 * kClusterBytesPerSecond / 2);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(min_rate, 0.8 * kClusterBytesPerSecond / 2), "min_rate");
 }
